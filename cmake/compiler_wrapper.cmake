@@ -2,7 +2,7 @@
 
 # What every file of a game is compiled with, by tickrec-cc or as a user of tickrec::ingame. Full
 # debug information lets a hand-over see which types a patch changed.
-set(TICKREC_GAME_OPTIONS -g3 -gno-split-dwarf
+set(TICKREC_GAME_OPTIONS -g3 -gno-split-dwarf -fno-debug-types-section
   -ftrivial-auto-var-init=zero -ffp-contract=off -fno-stack-protector
   -ffunction-sections -fdata-sections -ftls-model=global-dynamic -mtls-dialect=gnu)
 set(TICKREC_GAME_CLANG_OPTIONS -fstandalone-debug -fdebug-macro)

@@ -166,6 +166,13 @@ bool Placement::is_same(PieceId id, uint64_t offset, uint64_t size, uint64_t add
              });
 }
 
+// The patch's code may rely on the alignment of its data, which a compiler is free to raise.
+static bool is_aligned(const Patch& patch, PieceId id, uint64_t address) {
+  const Piece& piece = patch.piece(id);
+  return patch.region(id) == Region::kCode || piece.kind != Piece::Kind::kPlain ||
+         (address - piece.address) % (uint64_t{1} << piece.alignment_bits) == 0;
+}
+
 void Placement::place_by_name(PieceId id) {
   const Piece& piece = patch_.piece(id);
   if (piece.kind != Piece::Kind::kPlain || patch_.region(id) == Region::kTables) return;
@@ -187,7 +194,8 @@ void Placement::place_by_name(PieceId id) {
       symbols.front()->address == piece.address &&
       symbols.back()->address + symbols.back()->size == piece.address + piece.size &&
       (symbols.front()->size == piece.size || patch_.region(id) != Region::kConstants);
-  if (recorded_.region_of(address, piece.size) == patch_.region(id) &&
+  if (is_aligned(patch_, id, address) &&
+      recorded_.region_of(address, piece.size) == patch_.region(id) &&
       !claimed_.overlaps(address, piece.size) &&
       std::ranges::equal(symbols, recorded_.symbols_in(address, piece.size), lies_alike) &&
       (is_all_named || has_same_bytes(id, address))) {
@@ -205,7 +213,8 @@ bool Placement::place_by_contents(PieceId id, uint64_t address) {
   // Of the loader's tables, code takes the address only of a thread_local variable's key.
   const auto word = patch_.loaded_words().find(piece.address);
   const bool is_key = word != patch_.loaded_words().end() && word->second.type == R_X86_64_DTPMOD64;
-  if (homes_[id] != 0 || is_named_[id] || (patch_.region(id) == Region::kTables && !is_key) ||
+  if (homes_[id] != 0 || is_named_[id] || !is_aligned(patch_, id, address) ||
+      (patch_.region(id) == Region::kTables && !is_key) ||
       recorded_.region_of(address, piece.size) != patch_.region(id) ||
       (piece.kind == Piece::Kind::kLiteral ? claimed_by_name_ : claimed_)
           .overlaps(address, piece.size) ||

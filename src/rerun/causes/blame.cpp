@@ -38,7 +38,11 @@ Blame search_in(ShownBuild& build, StepRange steps, const std::string& path, uin
 }  // namespace
 
 Blame blame(Recording& recording, Trial trial, const BlameQuestion& question) {
-  StepRange steps = recording.finished_steps(question.steps);
+  StepRange steps = recording.steps(question.steps);
+  const Step last_asked = steps.last;
+  const bool ends_unfinished =
+      steps.last > Step() && recording.unfinished_step_after(steps.last - 1) != nullptr;
+  if (ends_unfinished) steps = {std::min(steps.first, steps.last - 1), steps.last - 1};
   trial.steps = steps;
   if (trial.patched) trial.steps.first = patch_start(recording, question.steps, steps);
   if (question.steps.step) steps = trial.steps;
@@ -53,14 +57,27 @@ Blame blame(Recording& recording, Trial trial, const BlameQuestion& question) {
       return search_in(build, range, question.path, question.listed_steps.value_or(1), progress);
     });
   };
+  const bool looks_back = !question.steps.from && !build.is_patched();
   Blame found = search(steps);
-  if (found.writes.empty() && !question.steps.from && !build.is_patched()) {
-    const Step earliest = recording.with_lead_up(steps).first;
+  const Step earliest = looks_back && found.changed_steps < question.listed_steps.value_or(1)
+                            ? recording.with_lead_up(steps).first
+                            : steps.first;
+  if (found.changed_steps < question.listed_steps.value_or(0) && earliest < steps.first)
+    found = search({earliest, steps.last});
+  if (ends_unfinished && !build.is_patched()) {
+    const std::vector<ValueWrite> writes = despite_interruptions([&] {
+      return writes_in_next_step(*build.replay({steps.last, steps.last}, {}), question.path,
+                                 progress, true);
+    });
+    found.writes.insert(found.writes.end(), writes.begin(), writes.end());
+    steps.last = found.searched.last = last_asked;
+  }
+  if (found.writes.empty() && looks_back) {
     // Each look goes back twice as far, so the cost follows the write's age.
     for (uint64_t reach = first_reach; found.writes.empty() && earliest < found.searched.first;
          reach *= 2) {
       const Step last = found.searched.first;
-      found = search({question.listed_steps ? earliest : std::max(earliest, last - reach), last});
+      found = search({std::max(earliest, last - reach), last});
     }
     found.searched.last = steps.last;
     found.unverified = recording.unhashed(found.searched);

@@ -162,8 +162,17 @@ class PathWatcher {
 // A step that can be played under a tracer any number of times.
 class TracedStep {
  public:
-  TracedStep(Replay& replay, std::span<const types::PathPart> path)
-      : replay_(replay), path_(path), start_(replay.snapshot()), before_(state_of_replay()) {
+  TracedStep(Replay& replay, std::span<const types::PathPart> path, bool is_unfinished)
+      : replay_(replay),
+        step_(replay.step() + 1),
+        is_unfinished_(is_unfinished),
+        path_(path),
+        start_(replay.snapshot()),
+        before_(state_of_replay()) {
+    if (is_unfinished) {
+      after_.places = {before_.places.front()};  // Anything on the path may move.
+      return;
+    }
     replay.advance();
     after_ = state_of_replay();
   }
@@ -171,14 +180,14 @@ class TracedStep {
   const PathState& before() const { return before_; }
 
   std::vector<Store> stores(TailCalls& tail_calls, const Progress& progress) const {
-    const Step step = replay_.step();
+    const Step step = step_;
     PlayerOptions player = replay_.player().options().silent();
     player.debuggable = true;
     auto replay = std::make_unique<Replay>(
         replay_.session(), start_, StepRange{step - 1, step},
         ReplayOptions{.player = player, .wait_at_first_step = true, .verify = !player.is_patch});
     TracedReplay traced(std::move(replay), replay_.program());
-    const os::Duration timeout = kStepTimeouts * player.step_timeout;
+    const os::Duration timeout = (is_unfinished_ ? 1 : kStepTimeouts) * player.step_timeout;
     const auto deadline = std::chrono::steady_clock::now() + timeout;
     const Alarm alarm(traced.pid(), [&] {
       if (std::chrono::steady_clock::now() >= deadline)
@@ -193,15 +202,17 @@ class TracedStep {
       traps.insert(watcher.watches().begin(), watcher.watches().end());
       TracedReplay::Outcome outcome = traced.run(traps);
       if (outcome.has_ended) break;
+      if (is_unfinished_ && outcome.hit.empty() && std::chrono::steady_clock::now() >= deadline)
+        break;
       alarm.throw_if_gone_off();
       if (outcome.hit.empty()) continue;
       tail_calls.notice(traced.process());
       std::erase_if(outcome.hit, [](const Trap& trap) { return !trap.is_watch(); });
       if (!outcome.hit.empty()) take(outcome.hit, traced.process(), watcher, stacks, stores);
     }
-    if (!traced.failure().empty())
+    if (!is_unfinished_ && !traced.failure().empty())
       fail(Cause::kSystem, "step {} could not be watched: {}", step, traced.failure());
-    if (is_new(after_, stores)) stores.push_back({after_});
+    if (!is_unfinished_ && is_new(after_, stores)) stores.push_back({after_});
     for (Store& store : stores) {
       if (store.result.identity == before_.identity) store.result.text = before_.text;
       if (store.result.identity == after_.identity) store.result.text = after_.text;
@@ -227,13 +238,15 @@ class TracedStep {
     std::optional<PathState> state = watcher.now();
     if (!state || !is_new(*state, stores)) return;
     if (stores.size() >= kMostWritesInStep)
-      fail(Cause::kRefused, "step {} changes the value over {} times; use `tickrec debug`",
-           replay_.step(), kMostWritesInStep);
+      fail(Cause::kRefused, "step {} changes the value over {} times; use `tickrec debug`", step_,
+           kMostWritesInStep);
     const uint64_t instruction = storing_instruction(process, *hit.begin());
     stores.push_back({*std::move(state), instruction, stacks.read(instruction), !is_own});
   }
 
   const Replay& replay_;
+  const Step step_;
+  const bool is_unfinished_;
   const std::span<const types::PathPart> path_;
   const Snapshot start_;
   const PathState before_;
@@ -282,9 +295,10 @@ const SourceFrame* ValueWrite::culprit() const {
 }
 
 std::vector<ValueWrite> writes_in_next_step(Replay& replay, const std::string& path,
-                                            const Progress& progress) {
+                                            const Progress& progress, bool is_unfinished) {
+  const Step number = replay.step() + 1;
   const std::vector<types::PathPart> parts = types::parse_path(path);
-  const TracedStep step(replay, parts);
+  const TracedStep step(replay, parts, is_unfinished);
   TailCalls tail_calls(replay.program().file());
   std::vector<Store> stores = step.stores(tail_calls, progress);
   for (const Store& store : stores) {
@@ -298,7 +312,7 @@ std::vector<ValueWrite> writes_in_next_step(Replay& replay, const std::string& p
   std::vector<ValueWrite> writes;
   std::string old = step.before().text;
   for (Store& store : joined(std::move(stores), step.before())) {
-    writes.push_back({replay.step(), std::exchange(old, store.result.text), store.result.text,
+    writes.push_back({number, std::exchange(old, store.result.text), store.result.text,
                       std::move(store.stack), store.is_on_path});
   }
   return writes;

@@ -20,8 +20,9 @@ struct ValueWrite {
 // Advances a watched replay by a step, and plays that step again under a tracer. Returns the writes
 // in it after which `path` has another value, oldest first. Throws as a Replay does, kSystem if the
 // game cannot be traced, and kRefused if that takes too long. Meanwhile another thread calls
-// `progress`, which may throw to end it.
+// `progress`, which may throw to end it. A step that `is_unfinished` is traced until it crashes or
+// times out, and the replay stays before it.
 std::vector<ValueWrite> writes_in_next_step(Replay& replay, const std::string& path,
-                                            const Progress& progress);
+                                            const Progress& progress, bool is_unfinished = false);
 
 }  // namespace tickrec::rerun

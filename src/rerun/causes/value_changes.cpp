@@ -160,7 +160,10 @@ class Differ {
   void report(const Pair& pair) {
     // A pointer may lead to a number that has been listed. A bit and a Lua value have no address.
     if (pair.before && pair.after && pair.before->type().kind != Kind::kLuaState &&
-        !listed_.emplace(pair.before->address(), pair.after->address(), &pair.before->type()).second && is_on_detours_) return;
+        !listed_.emplace(pair.before->address(), pair.after->address(), &pair.before->type())
+             .second &&
+        is_on_detours_)
+      return;
     const auto text = [](const std::optional<Value>& value) {
       return value ? value->text(kValuesInALine) : "(absent)";
     };

@@ -28,7 +28,8 @@ int compare_with_left(lua_State* lua) {
   lua_insert(lua, 2);
   bool is_equal = lua_rawequal(lua, 2, 3) != 0;
   if (!is_equal && !lua_isnil(lua, 2) && !lua_isnil(lua, 3) &&
-      (lua_type(lua, 2) != lua_type(lua, 3) || lua_type(lua, 2) == LUA_TUSERDATA || are_one_in_32_bits(lua, 2, 3))) {
+      (lua_type(lua, 2) != lua_type(lua, 3) || lua_type(lua, 2) == LUA_TUSERDATA ||
+       are_one_in_32_bits(lua, 2, 3))) {
     lua_pushvalue(lua, lua_upvalueindex(2));
     lua_insert(lua, 2);
     lua_call(lua, 2, 1);

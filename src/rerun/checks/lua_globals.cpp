@@ -17,10 +17,14 @@ struct Globals {
   void add_those_of(const scripts::Function& function) {
     using enum scripts::layout::Operation;
     const auto& constants = function.code.constants;
-    const auto is_globals = [&](uint32_t index) { return function.upvalues.at(index).name == "_ENV"; };
+    const auto is_globals = [&](uint32_t index) {
+      return function.upvalues.at(index).name == "_ENV";
+    };
     for (const scripts::layout::Instruction one : function.code.instructions) {
-      if (one.operation() == kGetFromUpvalue && is_globals(one.b())) read.insert(constants.at(one.c()).text);
-      if (one.operation() == kSetInUpvalue && is_globals(one.a())) assigned.insert(constants.at(one.b()).text);
+      if (one.operation() == kGetFromUpvalue && is_globals(one.b()))
+        read.insert(constants.at(one.c()).text);
+      if (one.operation() == kSetInUpvalue && is_globals(one.a()))
+        assigned.insert(constants.at(one.b()).text);
     }
     for (size_t i = kNamedConstants; i < constants.size(); ++i) assigned.insert(constants[i].text);
     for (const scripts::Function& inner : function.inner) add_those_of(inner);
@@ -33,7 +37,8 @@ int index_globals(lua_State* lua) {
   if (lua_rawget(lua, lua_upvalueindex(1)) == LUA_TNIL) return 1;
   fail(Cause::kInvalid,
        "the global '{0}' is a nil value, and the check never sets it. Write world.{0} for the "
-       "game's, or '{0}' in quotes for an enum's name", text_at(lua, 2));
+       "game's, or '{0}' in quotes for an enum's name",
+       text_at(lua, 2));
 }
 
 }  // namespace

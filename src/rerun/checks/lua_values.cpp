@@ -185,7 +185,7 @@ uint64_t length_of(const Value& list) {
   if (const uint64_t spare = list.spare_elements(); spare > 0) {
     fail(Cause::kInvalid,
          "this array has {} to {} elements: a plain pointer does not keep its length, nor does a "
- "flexible array. Loop up to the game's own count",
+         "flexible array. Loop up to the game's own count",
          list.size() - spare, list.size());
   }
   return list.size();
@@ -430,7 +430,8 @@ bool equals_plain_value(lua_State* lua) {
   if (are_one_in_32_bits(lua, 1, 2)) {
     fail(Cause::kInvalid,
          "{} and {} are equal in the game only as 32-bit numbers; write `& 0xffffffff` after the "
-         "negative one, or use rawequal", lua_tointeger(lua, 1), lua_tointeger(lua, 2));
+         "negative one, or use rawequal",
+         lua_tointeger(lua, 1), lua_tointeger(lua, 2));
   }
   return lua_rawequal(lua, 1, 2) != 0 || equals_large_unsigned(lua, 1, 2) ||
          equals_large_unsigned(lua, 2, 1);
@@ -627,7 +628,8 @@ int pairs_of_part(lua_State* lua) {
 
 // Given a table and its last key: those from 1 on in order, and then all others.
 int next_entry(lua_State* lua) {
-  constexpr int kPairs = lua_upvalueindex(1), kLength = lua_upvalueindex(2), kNextOther = lua_upvalueindex(3);
+  constexpr int kPairs = lua_upvalueindex(1), kLength = lua_upvalueindex(2),
+                kNextOther = lua_upvalueindex(3);
   lua_settop(lua, 2);
   if (lua_isnil(lua, kNextOther)) {
     if (next_element(lua) != 0) {
@@ -652,7 +654,8 @@ int next_entry(lua_State* lua) {
 
 // Its upvalue is `pairs`.
 int each(lua_State* lua) {
-  if (!lua_istable(lua, 1) && list_argument(lua).as_list().form() != Value::Form::kTable) return each_element(lua);
+  if (!lua_istable(lua, 1) && list_argument(lua).as_list().form() != Value::Form::kTable)
+    return each_element(lua);
   lua_pushvalue(lua, lua_upvalueindex(1));
   lua_pushinteger(lua, 0);
   lua_pushnil(lua);
@@ -729,10 +732,12 @@ bool is_true(lua_State* lua, int condition) {
          "pointer");
   }
   const EnumValue* const named = enum_at(lua, condition);
-  if (named != nullptr ? named->number == 0 : lua_type(lua, condition) == LUA_TNUMBER && lua_tonumber(lua, condition) == 0) {
+  if (named != nullptr
+          ? named->number == 0
+          : lua_type(lua, condition) == LUA_TNUMBER && lua_tonumber(lua, condition) == 0) {
     fail(Cause::kInvalid,
-       "this condition is 0, which C takes for false and Lua for true; write `~= 0`, or `~= nil` "
-       "to ask whether it is there");
+         "this condition is 0, which C takes for false and Lua for true; write `~= 0`, or `~= nil` "
+         "to ask whether it is there");
   }
   return lua_toboolean(lua, condition) != 0;
 }

@@ -28,7 +28,8 @@ void push_world_value(lua_State* lua, const std::optional<types::Value>& value);
 const types::Value* object_at(lua_State* lua, int index);
 // As a check's `==`. Throws kInvalid if that makes no sense for their types.
 bool are_equal(lua_State* lua, int one, int other);
-// As `if` takes it. Throws kInvalid for a zero, or a pointer to a bool that is false, which may mean either.
+// As `if` takes it. Throws kInvalid for a zero, or a pointer to a bool that is false, which may
+// mean either.
 bool is_true(lua_State* lua, int condition);
 
 }  // namespace tickrec::rerun

@@ -194,6 +194,16 @@ def evaluate(expression: str) -> str:
         raise gdb.GdbError(f"cannot evaluate '{expression}': {error}") from error
 
 
+def holds(condition: str) -> bool:
+    """As the game's own `if` takes it. Python takes any reference or struct for true."""
+    value = gdb.parse_and_eval(condition)
+    if value.type.strip_typedefs().code in (gdb.TYPE_CODE_REF, gdb.TYPE_CODE_RVALUE_REF):
+        value = value.referenced_value()
+    if value.type.strip_typedefs().code in (gdb.TYPE_CODE_STRUCT, gdb.TYPE_CODE_UNION):
+        raise gdb.GdbError(f"'{condition}' is no number or pointer; test one of its members")
+    return bool(value)
+
+
 def in_world() -> bool:
     """Whether `this` is the world."""
     world = gdb.convenience_variable("world")
@@ -213,7 +223,7 @@ class LogPoint(gdb.Breakpoint):  # type: ignore
     def stop(self) -> bool:
         try:
             offer_world()
-            if self.request["condition"] and not gdb.parse_and_eval(self.request["condition"]):
+            if self.request["condition"] and not holds(self.request["condition"]):
                 return False
             if self.count == self.request["limit"]:
                 self.outcome = {"is_cut": True}

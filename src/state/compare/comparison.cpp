@@ -95,7 +95,13 @@ class WorldComparer {
     threads_.expect_end();
   }
 
-  std::optional<std::string> unlike_setting() { return find_unlike_setting(walk_, lua_.states()); }
+  std::optional<std::string> unlike_setting() {
+    if (const std::optional<Finding> one = lua_.unlike_definition()) {
+      return fmt::format("{} is {} in the original and {} in the patch", one->path,
+                         one->texts[kOriginal], one->texts[kPatched]);
+    }
+    return find_unlike_setting(walk_, lua_.states());
+  }
 
   bool is_first() const { return walk_.is_first; }
 

@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "state/scripts/waiting_calls.hpp"
 #include "state/types/fingerprint.hpp"
 
 namespace tickrec::types {
@@ -166,9 +167,23 @@ void LuaComparer::compare_frames(const Both<std::vector<lua::Frame>>& frames) {
     }
     const Walk::Within edited(
         walk_, is_edited ? "it still waits in a function that the patch edits" : nullptr);
+    if (is_edited && !waits_alike(original, patched))
+      walk_.is_unsettled("it may wait at another place in a function that the patch edits",
+                         [] { return Both<std::string>(); });
     if (!keeps_varargs) compare_unnamed("(varargs)", {original.varargs, patched.varargs});
     compare_unnamed("(temporaries)", {original.temporaries, patched.temporaries});
   }
+}
+
+bool LuaComparer::waits_alike(const lua::Frame& original, const lua::Frame& patched) const {
+  if (patched.function.sort != Sort::kFunction) return false;
+  const auto code_of = [&](Side side, Value function) {
+    return scripts::read_function(
+        [&](uint64_t address, uint64_t size) { return walk_.worlds[side].bytes(address, size); },
+        readers_[side].prototype(function));
+  };
+  return scripts::is_same_call(code_of(kOriginal, original.function), original.position,
+                               code_of(kPatched, patched.function), patched.position);
 }
 
 void LuaComparer::compare_unnamed(std::string_view name,
@@ -240,15 +255,21 @@ void LuaComparer::for_each_key(Both<Value> tables, const Visit& visit) {
 
 void LuaComparer::compare_table(Both<Value> tables) {
   bool has_namesakes = false;
+  Both<std::vector<lua::Variable>> lone_functions;
   for_each_key(tables, [&](uint64_t print, Both<std::span<const KeyedEntry>> entries) {
     if (are_namesakes(entries)) {
       has_namesakes = true;
       return;
     }
+    for (const Side side : kSides) {
+      if (entries[1 - side].empty() && entries[side].front().entry.value.sort == Sort::kFunction)
+        lone_functions[side].push_back({"", entries[side].front().entry.value});
+    }
     compare_entry(tables, print, for_both([&](Side side) {
                     return entries[side].empty() ? lua::Entry() : entries[side].front().entry;
                   }));
   });
+  compare_moved(lone_functions);
   // Last, when other routes have shown which of the keys is which.
   if (has_namesakes) {
     walk_.leads_to(
@@ -423,9 +444,10 @@ void LuaComparer::compare_userdata(Both<Value> userdata) {
   compare_slot({}, for_both([&](Side side) { return readers_[side].metatable(userdata[side]); }));
 }
 
-// Those that only one version of a function has are like a struct's new fields.
 void LuaComparer::compare_variables(const Both<std::vector<lua::Variable>>& variables,
                                     const std::set<std::string>* assigned) {
+  Both<std::vector<lua::Variable>> lone;
+  std::vector<bool> is_paired(variables[kPatched].size());
   for (auto original = variables[kOriginal].begin(); original != variables[kOriginal].end();
        ++original) {
     auto rank = std::ranges::count(variables[kOriginal].begin(), original, original->name,
@@ -433,7 +455,13 @@ void LuaComparer::compare_variables(const Both<std::vector<lua::Variable>>& vari
     const auto patched = std::ranges::find_if(variables[kPatched], [&](const lua::Variable& other) {
       return other.name == original->name && rank-- == 0;
     });
-    if (patched == variables[kPatched].end()) continue;
+    if (walk_.is_first && assigned != nullptr && assigned->contains(original->name))
+      assigned_cells_.insert(original->cell);
+    if (patched == variables[kPatched].end()) {
+      lone[kOriginal].push_back(*original);
+      continue;
+    }
+    is_paired[patched - variables[kPatched].begin()] = true;
     const Walk::Within within(walk_, PathPart{original->name});
     compare_slot({.cell = original->cell}, {original->value, patched->value});
     if (assigned == nullptr || walk_.is_ignored()) continue;
@@ -442,6 +470,65 @@ void LuaComparer::compare_variables(const Both<std::vector<lua::Variable>>& vari
                     .count = assigned->count(original->name)},
                    Walk::Stage::kBytes);
   }
+  for (size_t i = 0; i < is_paired.size(); ++i) {
+    if (!is_paired[i]) lone[kPatched].push_back(variables[kPatched][i]);
+  }
+  if (lone[kOriginal].empty() && lone[kPatched].empty()) return;
+  // It may also have moved into a function that both versions call, or out of one.
+  for (const Side side : kSides) {
+    std::ranges::copy_if(
+        variables[side], std::back_inserter(lone[side]),
+        [](const lua::Variable& one) { return one.value.sort == Sort::kFunction; });
+  }
+  compare_moved(lone);
+}
+
+// A function that is renamed, added or removed leads to variables that both worlds have. After a
+// swap each is in its old cell. Otherwise its name is a hint, or else its sort, if it can be
+// written. One with no partner is like a struct's new field.
+void LuaComparer::compare_moved(const Both<std::vector<lua::Variable>>& lone) {
+  if (lone[kOriginal].empty() || lone[kPatched].empty()) return;
+  Both<std::set<std::string>> assigned;
+  auto left = for_both([&](Side side) {
+    std::vector<lua::Variable> all = lone[side];
+    std::set<uint64_t> cells;
+    for (const lua::Variable& one : all) cells.insert(one.cell);
+    for (size_t i = 0; i < all.size(); ++i) {
+      const Value function = all[i].value;
+      if (function.sort != Sort::kFunction) continue;
+      assigned[side].merge(readers_[side].assigned_upvalues(function));
+      for (const lua::Variable& one : readers_[side].upvalues(function)) {
+        if (cells.insert(one.cell).second) all.push_back(one);
+      }
+    }
+    std::erase_if(all, [](const lua::Variable& one) {
+      return one.value.is_function() || one.name == "_ENV";
+    });
+    return all;
+  });
+  const auto pair_up = [&](const char* doubt, const auto& are_one) {
+    std::erase_if(left[kOriginal], [&](const lua::Variable& ours) {
+      const auto theirs = std::ranges::find_if(
+          left[kPatched], [&](const lua::Variable& one) { return are_one(ours, one); });
+      if (theirs == left[kPatched].end()) return false;
+      const Walk::Within within(walk_, PathPart{ours.name});
+      const Walk::Within guessed(walk_, doubt);
+      compare_slot({.cell = ours.cell}, {ours.value, theirs->value});
+      left[kPatched].erase(theirs);
+      return true;
+    });
+  };
+  if (had_scripts_swapped_)
+    return pair_up(nullptr, [](const auto& ours, const auto& theirs) {
+      return ours.cell == theirs.cell && ours.name == theirs.name;
+    });
+  pair_up("only its name shows that it is the same variable",
+          [](const auto& ours, const auto& theirs) { return ours.name == theirs.name; });
+  pair_up("it may be another variable, or have been renamed", [&](const auto& ours,
+                                                                  const auto& theirs) {
+    return (ours.value.is_object() && ours.value.sort == theirs.value.sort) ||
+           (assigned[kOriginal].contains(ours.name) && assigned[kPatched].contains(theirs.name));
+  });
 }
 
 bool LuaComparer::are_equal(Both<Value> values) {
@@ -553,6 +640,15 @@ std::vector<Finding> LuaComparer::written_definitions() const {
     if (std::ranges::any_of(holders, has_changed)) written.push_back(finding);
   }
   return written;
+}
+
+// Only a local that no function assigns to is surely a constant.
+std::optional<Finding> LuaComparer::unlike_definition() const {
+  for (const auto& [finding, holders] : definitions_) {
+    const uint64_t cell = holders.empty() ? 0 : holders.front().first.cell;
+    if (cell == 0 || assigned_cells_.contains(cell)) return finding;
+  }
+  return std::nullopt;
 }
 
 Both<std::string> LuaComparer::texts_of(Both<Value> values) const {

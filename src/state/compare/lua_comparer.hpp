@@ -25,6 +25,8 @@ class LuaComparer {
   bool expect_end();
   // What has differed from the start, and has now been written.
   std::vector<Finding> written_definitions() const;
+  // After the last walk: a value that has differed from the start, and that code may yet write.
+  std::optional<Finding> unlike_definition() const;
   // The main threads that any walk has met.
   const std::set<Both<uint64_t>>& states() const { return states_; }
 
@@ -58,6 +60,8 @@ class LuaComparer {
   // `assigned` is given for a Lua function's upvalues: the names of those that it assigns to.
   void compare_variables(const Both<std::vector<lua::Variable>>& variables,
                          const std::set<std::string>* assigned = nullptr);
+  void compare_moved(const Both<std::vector<lua::Variable>>& lone);
+  bool waits_alike(const lua::Frame& original, const lua::Frame& patched) const;
   void compare_sharing(const Part& cells);
   const std::set<std::string>& upvalues_assigned_by(lua::Value original);
   void compare_slot(const Holder& slot, Both<lua::Value> values);
@@ -81,6 +85,7 @@ class LuaComparer {
       twins_;  // Paired prototypes, by the hash of their code.
   std::map<Both<uint64_t>, Both<Bytes>> seeds_;
   std::map<uint64_t, std::set<std::string>> assigned_upvalues_;  // By the hash of the code.
+  std::set<uint64_t> assigned_cells_;                            // Of the original, at the start.
   std::set<uint64_t> globals_;
   std::set<Both<uint64_t>> states_;
   std::map<uint64_t, std::vector<lua::OwnBlock>> own_blocks_;  // Of the original's, by main thread.

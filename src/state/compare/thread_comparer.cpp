@@ -38,6 +38,7 @@ ThreadComparer::ThreadComparer(Walk& walk)
       })) {
   if (!has_threads_) return;
   liveness_.emplace(walk.builds.program(kOriginal));
+  patched_liveness_.emplace(walk.builds.program(kPatched));
   walk.compare_pointers_to_stacks = [this](Both<uint64_t> values) {
     compare_pointers_to_stacks(values);
   };
@@ -200,9 +201,9 @@ void ThreadComparer::compare_frame(const Frames& frames, Both<size_t> index, boo
     return std::tuple(frame.end - frame.begin, symbol != nullptr ? symbol->size : 0,
                       frame.next - (symbol != nullptr ? symbol->address : 0));
   };
-  if (shape_of(kOriginal, ours) != shape_of(kPatched, theirs) ||
-      only_saves_registers(function_of(kOriginal, ours)))
-    return;
+  if (only_saves_registers(function_of(kOriginal, ours))) return;
+  if (shape_of(kOriginal, ours) != shape_of(kPatched, theirs))
+    return compare_blocks_of(frames, index);
   std::vector<Both<uint64_t>> words;
   for (uint64_t offset = 0; ours.begin + offset + 2 * kWordBytes <= ours.end;
        offset += kWordBytes) {
@@ -229,6 +230,39 @@ void ThreadComparer::compare_frame(const Frames& frames, Both<size_t> index, boo
   }
 }
 
+// Changed code keeps its words elsewhere. The blocks that they start are paired by size and order.
+void ThreadComparer::compare_blocks_of(const Frames& frames, Both<size_t> index) {
+  auto blocks = for_both([&](Side side) {
+    const Frame& frame = (*frames[side])[index[side]];
+    FrameLiveness& liveness = side == kOriginal ? *liveness_ : *patched_liveness_;
+    std::vector<uint64_t> places(frame.registers.begin(), frame.registers.end());
+    for (uint64_t at = frame.begin; at + 2 * kWordBytes <= frame.end; at += kWordBytes) {
+      if (index[side] + 1 == frames[side]->size() ||
+          std::ranges::count((&frame + 1)->registers, at) == 0)
+        places.push_back(at);
+    }
+    std::map<uint64_t, std::set<uint64_t>> by_size;
+    for (const uint64_t at : places) {
+      if (at == 0 || local_at(side, at) != nullptr) continue;
+      const std::optional<Block> block =
+          walk_.worlds[side].blocks().at(walk_.worlds[side].read(at));
+      if (block && liveness.live_bytes(*frames[side], index[side], at) != 0)
+        by_size[block->size].insert(block->payload);
+    }
+    return by_size;
+  });
+  const std::string name = fmt::format(
+      "(a block that {} keeps)", function_of(kOriginal, (*frames[kOriginal])[index[kOriginal]]));
+  const Walk::Within thread(walk_, PathPart{thread_name_});
+  const Walk::Within unnamed(walk_, PathPart{name});
+  const Walk::Within doubtful(walk_, "it has no name or type, and the code may yet read it");
+  for (const auto& [size, ours] : blocks[kOriginal]) {
+    if (blocks[kPatched][size].size() != ours.size()) continue;
+    for (auto theirs = blocks[kPatched][size].begin(); const uint64_t payload : ours)
+      compare_word(payload, {payload, *theirs++});
+  }
+}
+
 Both<uint64_t> ThreadComparer::without_variables(uint64_t address, Both<uint64_t> values) const {
   for (uint64_t byte = 0; byte < kWordBytes && values != Both<uint64_t>{}; ++byte) {
     if (local_at(kOriginal, address + byte) == nullptr) continue;
@@ -238,7 +272,7 @@ Both<uint64_t> ThreadComparer::without_variables(uint64_t address, Both<uint64_t
 }
 
 // Only a later call can show whether it is used. So a difference counts if the steps end before the
-// thread has once gone on from there.
+// thread has once gone on from there, or if the values have gone on changing.
 void ThreadComparer::compare_temporary(const std::vector<Frame>& frames, size_t index,
                                        Both<uint64_t> at) {
   auto values = for_both([&](Side side) { return walk_.worlds[side].read(at[side]); });
@@ -246,8 +280,10 @@ void ThreadComparer::compare_temporary(const std::vector<Frame>& frames, size_t 
   values = without_variables(at[kOriginal], values);
   if (is_same_place(values) || !may_lie_in_temporary(frames, index, at[kOriginal])) return;
   const auto first =
-      unequal_temporaries_.try_emplace({frames[index].next, at[kOriginal]}, wait_digest_).first;
-  if (is_last_step_ && first->second == wait_digest_) compare_word(at[kOriginal], values);
+      unequal_temporaries_.try_emplace({frames[index].next, at[kOriginal]}, wait_digest_, values)
+          .first->second;
+  if (is_last_step_ && (first.first == wait_digest_ || first.second != values))
+    compare_word(at[kOriginal], values);
 }
 
 // An object may reach as far as the next, unless its end is known. A variable's is. So is that of
@@ -300,6 +336,17 @@ void ThreadComparer::compare_local(const Both<Local>& locals) {
       }))
     return;
   const Walk::Within doubtful(walk_, "it is a temporary on a stack, which may not be set yet");
+  const auto objects = for_both([&](Side side) {
+    return target->original().is_polymorphic ? walk_.worlds[side].object_at(places[side])
+                                             : std::nullopt;
+  });
+  if (objects[kOriginal] && objects[kPatched]) {
+    return walk_.leads_to(
+        {.form = Part::Form::kSlice,
+         .match = &walk_.builds.match(*objects[kOriginal]->type, *objects[kPatched]->type),
+         .at = {objects[kOriginal]->address, objects[kPatched]->address}},
+        Walk::Stage::kOwned);
+  }
   walk_.leads_to({.form = Part::Form::kSlice, .match = target, .at = places}, Walk::Stage::kOwned);
 }
 

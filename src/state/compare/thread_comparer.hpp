@@ -31,6 +31,7 @@ class ThreadComparer {
   void compare(Both<const Parked*> threads);
   bool compare_places(Both<const Parked*> threads);
   void compare_frame(const Frames& frames, Both<size_t> index, bool is_interrupted);
+  void compare_blocks_of(const Frames& frames, Both<size_t> index);
   void compare_local(const Both<Local>& locals);
   Both<uint64_t> without_variables(uint64_t address, Both<uint64_t> values) const;
   void compare_temporary(const std::vector<Frame>& frames, size_t index, Both<uint64_t> at);
@@ -45,14 +46,14 @@ class ThreadComparer {
 
   Walk& walk_;
   const bool has_threads_;
-  std::optional<FrameLiveness> liveness_;
+  std::optional<FrameLiveness> liveness_, patched_liveness_;
   Both<std::vector<Parked>> threads_;
   Both<std::vector<Local>> locals_;  // Those that both have.
   std::map<std::string, const Local*> patched_locals_;
   std::string thread_name_;  // Of the one that is being compared.
   size_t wait_digest_ = 0;   // The same. It changes whenever that thread has run.
-  // By call and address: that digest when a temporary there first differed.
-  std::map<std::pair<uint64_t, uint64_t>, size_t> unequal_temporaries_;
+  // By call and address: that digest, and both values, when a temporary there first differed.
+  std::map<std::pair<uint64_t, uint64_t>, std::pair<size_t, Both<uint64_t>>> unequal_temporaries_;
   bool is_last_step_ = false;
   std::optional<std::string> other_progress_;
 };

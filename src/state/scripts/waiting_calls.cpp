@@ -200,4 +200,23 @@ std::optional<size_t> resume_position(const Function& old, size_t position,
   return *positions.begin();
 }
 
+bool is_same_call(const Function& old, size_t position, const Function& edited,
+                  size_t edited_position) {
+  if (const auto mapped = resume_position(old, position, edited)) return mapped == edited_position;
+  // Its callee, and for each call of that, whether it is this one.
+  const auto rank_in = [](const Function& function, size_t at) {
+    const std::vector<CallSite> sites = call_sites(function);
+    const auto waiting = std::ranges::find(sites, at, &CallSite::position);
+    std::pair<std::string, std::vector<bool>> rank;
+    if (waiting == sites.end()) return rank;
+    rank.first = waiting->callee;
+    for (const CallSite& site : sites) {
+      if (site.callee == rank.first) rank.second.push_back(site.position == at);
+    }
+    return rank;
+  };
+  const auto rank = rank_in(old, position);
+  return !rank.second.empty() && rank == rank_in(edited, edited_position);
+}
+
 }  // namespace tickrec::scripts

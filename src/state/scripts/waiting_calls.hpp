@@ -8,5 +8,9 @@ namespace tickrec::scripts {
 // same locals in the same registers there, and the same loops around it. Nothing if that is in
 // doubt.
 std::optional<size_t> resume_position(const Function& old, size_t position, const Function& edited);
+// Whether calls of two versions of a function are shown to wait at one place, whatever their
+// locals.
+bool is_same_call(const Function& old, size_t position, const Function& edited,
+                  size_t edited_position);
 
 }  // namespace tickrec::scripts

@@ -133,6 +133,7 @@ Catalogue::Catalogue(const elf::File& library, uint64_t schema_address, const Ty
   for (const auto& [entry, function] : index.closures)
     closures_.emplace(function, &reader.read(entry));
   read_symbols(library, index, reader);
+  folded_ = index.folded_variables;
   place_tables(library, index, reader);
   read_root_candidates(library, index, reader);
   reader.finish();
@@ -166,7 +167,8 @@ void Catalogue::read_symbols(const elf::File& library, const DebugIndex& index,
       if (const std::optional<Flag> flag = flag_of(entry); flag && type != nullptr)
         type = type->is_number() ? &types_.emplace_back(as_flag(*type, flag->values)) : nullptr;
       if (type != nullptr && type->size == symbol.size)
-        globals_[key_of(symbol)] = {type, has_const_type(entry), function};
+        globals_[key_of(symbol)] = {type, has_const_type(entry), function,
+                                    std::string(name_of(entry))};
     } else if (const auto code = index.functions.find(symbol.address);
                code != index.functions.end()) {
       const auto callable = index.callables.find(offset_of(origin_of(code->second)));

@@ -24,6 +24,7 @@ class Catalogue {
     const Type* type = nullptr;
     bool is_const = false;
     std::string function;  // That it is a static of, if any.
+    std::string name;
   };
   using TypesByName = std::multimap<std::string, const Type*, std::less<>>;
 
@@ -43,6 +44,10 @@ class Catalogue {
   const std::vector<const Type*>& root_candidates() const { return root_candidates_; }
   // Constants too. Null if nothing is known of it.
   const Global* global(const elf::Symbol& symbol) const;
+  // Whether this build defines another's global too, though the compiler has given it no memory.
+  bool has_folded(const Global& other) const {
+    return folded_.contains({other.function, other.name});
+  }
   // Null if it is no vtable, or its class is unknown.
   const Type* class_of(const elf::Symbol& vtable) const;
   // The class of the game's that a shared_ptr was made for, if this is the vtable of its counts.
@@ -81,6 +86,7 @@ class Catalogue {
   std::map<SymbolKey, const Type*> behind_symbols_;  // Vtables, invokers and managers.
   std::map<SymbolKey, const Type*> counted_classes_;
   std::map<const Type*, bool> kept_in_function_;
+  std::set<std::pair<std::string, std::string>> folded_;
   TypesByName records_;
   std::vector<const Type*> unnamed_enums_;
   TypesByName closures_;

@@ -70,8 +70,12 @@ void DebugIndex::visit(Dwarf_Die entry, const Scope& scope) {
       variables[flag->address] = {entry, scope.function};
     } else if (const std::optional<uint64_t> offset = thread_local_offset_of(entry)) {
       thread_locals[*offset] = entry;
-    } else if (has(entry, DW_AT_const_value)) {
-      unplaced_tables.push_back(entry);
+    } else {
+      if (has(entry, DW_AT_const_value)) unplaced_tables.push_back(entry);
+      if (!has(entry, DW_AT_declaration) &&
+          (scope.function.empty() ||
+           (!has(entry, DW_AT_location) && !has(entry, DW_AT_abstract_origin))))
+        folded_variables.emplace(scope.function, name_of(entry));
     }
   } else if (tag == DW_TAG_typedef) {
     const std::optional<Dwarf_Die> type = type_of(entry);

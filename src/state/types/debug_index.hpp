@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <unordered_map>
 
@@ -43,6 +44,8 @@ class DebugIndex {
   std::vector<Dwarf_Die> unplaced_tables;       // gcc gives some constants a value and no address.
   std::map<uint64_t, Dwarf_Die> functions;      // By address.
   std::map<uint64_t, Dwarf_Die> thread_locals;  // By offset.
+  // Variables that are defined and have no place, by function and name.
+  std::set<std::pair<std::string, std::string>> folded_variables;
   // Definitions with no address, as when all their calls are inlined, which -flto does across
   // files.
   std::vector<Dwarf_Die> unplaced_functions;

@@ -153,7 +153,8 @@ Value Value::member(const Field& field) const {
   if (!is_flexible && (!is_target_ || &field != last_array_of_one(*type_))) return declared;
   uint64_t end = first;
   if (const std::optional<Block> block = world().blocks().target_of(address_)) {
-    if (is_flexible || !block->is_for(own_end - block->payload) || !is_zeroes(world().bytes(own_end, block->end() - own_end)))
+    if (is_flexible || !block->is_for(own_end - block->payload) ||
+        !is_zeroes(world().bytes(own_end, block->end() - own_end)))
       end = block->end();
   } else if (const elf::Symbol* global = world().program().file().symbol_at(address_)) {
     if (is_flexible) end = global->address + global->size;
@@ -163,7 +164,8 @@ Value Value::member(const Field& field) const {
   const uint64_t count = (end - first) / stride;
   Type longer = *field.type;
   longer.size = count * stride;
-  Value whole = part(shared_->flexible.try_emplace({field.type, count}, longer).first->second, first);
+  Value whole =
+      part(shared_->flexible.try_emplace({field.type, count}, longer).first->second, first);
   whole.spare_elements_ = count - field.type->length();
   return whole;
 }
@@ -308,7 +310,9 @@ Scalar Value::scalar() const {
   if (type_->kind == Kind::kText) return std::string(own.substr(0, own.find_last_not_of('\0') + 1));
   if (type_->kind == Kind::kOptional || type_->kind == Kind::kVariant) return {};
   // A pointer to a method starts with its code, and one to a field is its offset.
-  if (type_->kind == Kind::kMemberPointer && world.read(address_) == (own.size() > sizeof(uint64_t) ? 0 : UINT64_MAX)) return {};
+  if (type_->kind == Kind::kMemberPointer &&
+      world.read(address_) == (own.size() > sizeof(uint64_t) ? 0 : UINT64_MAX))
+    return {};
   if (!type_->is_pointer() && type_->kind != Kind::kFunction)
     return "bytes " + to_hex(own.substr(0, kMostOpaqueBytes));
 

@@ -172,3 +172,16 @@ def test_a_patch_is_looked_at(shop, file):
     assert (seen["value"], seen["verified"]) == (3, False)
     changes = shop.json("history", file, "twice", *flags)["changes"]
     assert [change["value"] for change in changes] == [0, 3]
+
+
+def test_the_step_that_crashed_is_searched(shop):
+    game = world("int hp = 1; int* volatile aim = &hp;", "if (n == 70) aim = nullptr; ++*aim;")
+    file = shop.play(shop.build(game), 100, crashes=True)
+    for flags in ([], ["--step", 70]):
+        write, = shop.json("blame", file, "aim", *flags)["writes"]
+        assert (write["step"], write["old"], write["new"]) == (70, "&hp", "null")
+
+
+def test_all_writes_include_those_before_the_window(shop):
+    file = shop.play(shop.build(world("int hp = 0;", "if (n % 80 == 5) ++hp;")), 100, lead=50)
+    assert [one["step"] for one in shop.json("blame", file, "hp", "--all")["writes"]] == [5, 85]

@@ -201,3 +201,34 @@ def test_a_graft_keeps_a_table_among_the_code_and_names_other_set_up(servers):
     other = servers.build_text("b/smith.c", SMITH.replace("first = 2", "first = 3"))
     report = servers.json("rerun", done.file, "--build", other, code=None)
     assert "first is 2 in the original and 3 in the patch" in str(report["obstacles"])
+
+
+KEEPER = """
+#include <tickrec/server.h>
+#include <vector>
+struct Engine {
+  virtual bool frame() = 0;
+  [[gnu::noipa]] void run() { while (frame()) tickrec_end_step(); }
+};
+struct Game : Engine {
+  bool frame() override { return health -= 11, --left > 0; }
+  int left = 12, health = 1000;
+};
+int players = 8;
+[[gnu::noipa]] void hurt(int* health) { health[5] -= 12; }
+int main(int count, char**) { %s }
+"""
+
+
+@pytest.mark.parametrize("body, old, new", [
+    ("Game().run();", "-= 11", "-= 21"),
+    ("int health[players]; for (int& one : health) one = 1000;"
+     "for (int i = 0; i < 12; ++i) hurt(health), tickrec_end_step();", "-= 12", "-= 22"),
+    ("std::vector<long> all(8); for (int i = 0; i < 12; ++i) all[i % 8] += 100, tickrec_end_step();"
+     "return all[count] == 1;", "+= 100", "+= 200")], ids=["temporary", "array", "vector"])
+def test_what_a_loop_keeps_on_its_stack_is_state(servers, body, old, new):
+    source = KEEPER % body
+    done = servers.record(servers.build_text("recorded/keeper.cpp", source, "-O2"))
+    patched = servers.build_text("patched/keeper.cpp", source.replace(old, new), "-O2")
+    report = servers.json("rerun", done.file, "--build", patched, "--to", 9, code=None)
+    assert report["verdict"] in ("inconclusive", "differs")

@@ -1,0 +1,71 @@
+"""State that is hard to pair or to type does not make a patch `equivalent`."""
+import pytest
+
+from workshop import LUA_HOST, Workshop, edited, world
+
+HOST = edited(LUA_HOST, "lua_settop", 'luaL_requiref(lua, "co", luaopen_coroutine, 1); lua_settop')
+FOES = """local foes, M = {{hp = 100}}, {}
+    local function hurt(n) if n == 80 then foes[1].hp = 9 end end
+    function M.think(n) hurt(n) end
+    function on_step(n) M.think(n) end"""
+MATCH = """local function wait(k) for i = 1, k do co.yield() end end
+    gold = 0
+    local match = co.create(function()
+      wait(79) if gold > 0 then wait(500) gold = 1 else wait(500) gold = -1 end
+    end)
+    function on_step(n) co.resume(match) end"""
+MOVED = "local hp = 0 function heal(n) end function on_step(n) heal(n) hp = n end"
+TIMERS = """local hp, ammo = 0, 0
+    function on_step(n)
+      if n == 70 then due = {function() hp = hp + 1 end, function() ammo = ammo + 2 end} end
+    end"""
+open_bug = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+
+
+@pytest.fixture
+def shop(tmp_path):
+    return Workshop(tmp_path)
+
+
+def verdict_on(shop, script, *edits):
+    game, patch = (shop.build(HOST, text) for text in (script, edited(script, *edits)))
+    return shop.json("rerun", shop.play(game, 100, lead=50), "--build", patch, code=None)["verdict"]
+
+
+@pytest.mark.parametrize("name", ["hurt", "think", "foes"])
+def test_a_new_name_hides_no_change_and_is_none(shop, name):
+    assert verdict_on(shop, FOES, name, "other", "= 9", "= 8") in ("differs", "inconclusive")
+    assert verdict_on(shop, FOES, name, "other") == "equivalent"
+
+
+@pytest.mark.parametrize("script, edits", [
+    (edited(FOES, "80", "800"), ("100", "250")), (MATCH, ("gold > 0", "gold >= 0")),
+    pytest.param(MOVED, (" hp = n end", " end", "heal(n) end f", "heal(n) hp = -n end f"),
+                 marks=open_bug)], ids=["first_value", "branch", "moved_between_globals"])
+def test_a_scripts_other_state_is_not_equivalent(shop, script, edits):
+    assert verdict_on(shop, script, *edits) in ("differs", "inconclusive")
+
+
+@open_bug
+def test_two_edited_callbacks_are_no_difference(shop):
+    assert verdict_on(shop, TIMERS, "hp + 1", "1 + hp", "ammo + 2", "2 + ammo") != "differs"
+
+
+def test_a_static_that_the_patch_folds_away(shop):
+    game = world("int hp = 0;", "if (n == 80) g_safe = 1; if (n == 900) hp += g_safe;",
+                 "static int g_safe;")
+    report = shop.try_patch(game, "g_safe = 1", "", options=["-O2"])
+    assert report["verdict"] == "inconclusive" and "g_safe" in report["reason"]
+
+
+def test_type_units_hide_no_value(shop):
+    game = world('std::map<std::string, int> scores{{"a", 1}};', 'if (n == 80) scores["a"] = 2;',
+                 headers=["map", "string"])
+    report = shop.try_patch(game, "= 2", "= 3", options=["-fdebug-types-section"])
+    assert "scores[0].second" in str(report["first_difference"])
+
+
+def test_a_global_keeps_the_alignment_that_the_patch_gives_it(shop):
+    game = world("", "if (n == 80) g_b[0] = g_a + 1;", "float g_a = 1, g_b[2] = {1}, g_c = 1;")
+    report = shop.try_patch(game, "g_b[2]", "g_b alignas(2048) [2]")
+    assert report["method"] != "graft"
