@@ -66,6 +66,7 @@ struct Blame {
       fmt::print("It changed in {} earlier steps too; raise --limit to see them.\n",
                  found.changed_steps - listed);
     for (const rerun::ValueWrite& write : found.writes) print_write(write, !all);
+    if (all && !found.writes.empty()) fmt::print("Searched {}.\n", found.searched);
     fmt::print("{}", rerun::unverified_lines(found.unverified));
     return Exit::kOk;
   }

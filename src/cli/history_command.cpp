@@ -68,6 +68,11 @@ struct History {
                       {"changes", std::move(changes)}});
     } else {
       fmt::print("{}", rerun::unverified_lines(unverified));
+      if (!target.choice.to && !target.choice.step &&
+          recording->unfinished_step_after(steps.last) != nullptr)
+        fmt::print(
+            "Step {} never finished, so it has no values. `tickrec blame` searches it too.\n",
+            steps.last + 1);
     }
     return Exit::kOk;
   }

@@ -43,9 +43,11 @@ Blame blame(Recording& recording, Trial trial, const BlameQuestion& question) {
   const bool ends_unfinished =
       steps.last > Step() && recording.unfinished_step_after(steps.last - 1) != nullptr;
   if (ends_unfinished) steps = {std::min(steps.first, steps.last - 1), steps.last - 1};
+  const Step finished = steps.last;
   trial.steps = steps;
   if (trial.patched) trial.steps.first = patch_start(recording, question.steps, steps);
   if (question.steps.step) steps = trial.steps;
+  trial.steps.last = last_asked;
   const uint64_t first_reach = kSecondsInFirstLook * recording.session().steps_per_second() + 1;
   // A lone step shows no change, and a look that keeps to the window starts near a checkpoint.
   if (steps.count() == 1 && !question.steps.from && !question.listed_steps && recording.mark())
@@ -64,11 +66,13 @@ Blame blame(Recording& recording, Trial trial, const BlameQuestion& question) {
                             : steps.first;
   if (found.changed_steps < question.listed_steps.value_or(0) && earliest < steps.first)
     found = search({earliest, steps.last});
-  if (ends_unfinished && !build.is_patched()) {
+  if (ends_unfinished) {
     const std::vector<ValueWrite> writes = despite_interruptions([&] {
-      return writes_in_next_step(*build.replay({steps.last, steps.last}, {}), question.path,
-                                 progress, true);
+      const auto replay = build.replay({steps.last, last_asked}, {.wait_at_first_step = true});
+      return writes_in_next_step(*replay, question.path, progress, true);
     });
+    if (!writes.empty()) found.value = writes.back().after;
+    if (!writes.empty()) ++found.changed_steps;
     found.writes.insert(found.writes.end(), writes.begin(), writes.end());
     steps.last = found.searched.last = last_asked;
   }
@@ -92,6 +96,9 @@ Blame blame(Recording& recording, Trial trial, const BlameQuestion& question) {
     }
   } else if (!question.listed_steps) {
     found.writes.erase(found.writes.begin(), found.writes.end() - 1);
+  } else if (found.changed_steps > *question.listed_steps && found.writes.back().step > finished) {
+    const Step oldest = found.writes.front().step;
+    std::erase_if(found.writes, [&](const ValueWrite& write) { return write.step == oldest; });
   }
   return found;
 }

@@ -169,6 +169,7 @@ BuildPair::BuildPair(const Program& original, const Program& patched)
   match_globals();
   for (const size_t index : find_guessed_globals(*this))
     globals_[index].is_renamed = globals_[index].is_namesake = true;
+  find_folded_globals();
   match_renamed_global();
   find_renumbering();
   if (types_[kOriginal] != types_[kPatched])
@@ -253,13 +254,32 @@ void BuildPair::match_globals() {
   }
 }
 
+void BuildPair::find_folded_globals() {
+  for (const Side side : kSides) {
+    for (const elf::Symbol* global : lone_globals_[side]) {
+      const Catalogue::Global* const declared = types(side).global(*global);
+      if (declared != nullptr && !declared->is_const && !is_librarys(*global) &&
+          types(side == kOriginal ? kPatched : kOriginal).has_folded(*declared))
+        folded_globals_[side].push_back(global);
+    }
+  }
+}
+
+bool has_first_value(const WorldView& world, const elf::Symbol& global) {
+  if (!world.has(global.address, global.size)) return true;
+  const BytesView now = world.bytes(global.address, global.size);
+  const BytesView first = world.program().file().from(global.address).substr(0, global.size);
+  return now.starts_with(first) && is_zeroes(now.substr(first.size()));
+}
+
 // If one variable has gone and one of its type has come, that may be its new name.
 void BuildPair::match_renamed_global() {
   const auto variables = for_both([&](Side side) {
     std::vector<const elf::Symbol*> found = lone_globals_[side];
     std::erase_if(found, [&](const elf::Symbol* global) {
       const Catalogue::Global* declared = types(side).global(*global);
-      return declared == nullptr || declared->is_const;
+      return declared == nullptr || declared->is_const ||
+             std::ranges::count(folded_globals_[side], global) > 0;
     });
     return found;
   });

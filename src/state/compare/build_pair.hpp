@@ -65,6 +65,10 @@ class BuildPair {
   const std::vector<const elf::Symbol*>& lone_globals(Side side) const {
     return lone_globals_[side];
   }
+  // Those of them that the other source defines too, though its compiler gave them no memory.
+  const std::vector<const elf::Symbol*>& folded_globals(Side side) const {
+    return folded_globals_[side];
+  }
 
   // For an address that the original holds(). Nothing if the patch has no such thing. `target` is
   // the type that is pointed to, if that is known.
@@ -102,6 +106,7 @@ class BuildPair {
   void match_records();
   void match_closures();
   void match_globals();
+  void find_folded_globals();
   void match_renamed_global();
   void match_constant(const elf::Symbol& original, const elf::Symbol& patched, const Match& match);
   void find_renumbering();
@@ -121,7 +126,7 @@ class BuildPair {
   std::map<uint64_t, bool> replaced_;
   std::map<std::string_view, bool> changed_coroutines_;
   std::vector<Global> globals_;
-  Both<std::vector<const elf::Symbol*>> lone_globals_;
+  Both<std::vector<const elf::Symbol*>> lone_globals_, folded_globals_;
   std::map<const elf::Symbol*, Reshaped> reshaped_;
   std::unordered_map<uint64_t, VtablePointer> vtable_pointers_;
   std::optional<std::string> renumbering_;
@@ -129,5 +134,8 @@ class BuildPair {
   std::optional<bool> changes_save_;
   bool has_same_addresses_ = false;
 };
+
+// Whether it is as the library has it. So is one outside the world, which nothing compares.
+bool has_first_value(const WorldView& world, const elf::Symbol& global);
 
 }  // namespace tickrec::types

@@ -400,26 +400,17 @@ void compare_run(Walk& walk, const Part& part) {
                    part.count > 1 ? std::max<int64_t>(first_index, 0) : first_index);
 }
 
-// A compiler drops a static that is never written, or never read. So once the build that keeps it
-// has written it, nothing shows what the other has.
+// Once the build that keeps such a static has written it, nothing shows what the other has.
 static void compare_folded_globals(Walk& walk, Side side) {
-  const Side other = side == kOriginal ? kPatched : kOriginal;
-  const Program& program = walk.builds.program(side);
-  for (const elf::Symbol* global : walk.builds.lone_globals(side)) {
-    const Catalogue::Global* const declared = walk.builds.types(side).global(*global);
-    if (declared == nullptr || declared->is_const || is_librarys(*global) ||
-        !walk.builds.types(other).has_folded(*declared) ||
-        !walk.worlds[side].has(global->address, global->size))
-      continue;
+  for (const elf::Symbol* global : walk.builds.folded_globals(side)) {
     walk.graph.reads(global->address, global->size);
-    const BytesView now = walk.worlds[side].bytes(global->address, global->size);
-    const BytesView first = program.file().from(global->address).substr(0, global->size);
-    if (now.starts_with(first) && is_zeroes(now.substr(first.size()))) continue;
-    const std::string name = program.path_of(*global);
+    if (has_first_value(walk.worlds[side], *global)) continue;
+    const std::string name = walk.builds.program(side).path_of(*global);
     const Walk::Within within(walk, PathPart{name});
     walk.is_unsettled("the compiler drops a static that is never written, or never read", [&] {
       Both<std::string> texts{"optimised out", "optimised out"};
-      texts[side] = walk.text_of(side, *declared->type, global->address);
+      texts[side] =
+          walk.text_of(side, *walk.builds.types(side).global(*global)->type, global->address);
       return texts;
     });
   }

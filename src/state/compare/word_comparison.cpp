@@ -30,6 +30,11 @@ bool WordComparison::are_alike(const Changes& changes) {
       !builds_.are_alike(headers[kOriginal].root, headers[kPatched].root, worlds_[kPatched])) {
     return false;
   }
+  for (const Side side : kSides) {
+    for (const elf::Symbol* global : builds_.folded_globals(side)) {
+      if (!has_first_value(worlds_[side], *global)) return false;
+    }
+  }
   // What only the larger heap has, nothing that is alike can point to.
   const uint64_t heap_end = std::min(headers[kOriginal].heap_end, headers[kPatched].heap_end);
   return std::ranges::all_of(changes, [&](const Change& change) {

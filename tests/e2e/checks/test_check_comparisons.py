@@ -154,7 +154,8 @@ def test_a_check_pays_only_for_messages_that_it_reads(shop):
         if step.number == 5 then
           local fields = 0
           for _ in pairs(step) do fields = fields + 1 end
-          expect(fields == 3 and #step.messages == 5 and #last.messages == 4 and not last.absent)
+          expect(fields == 3 and #step.messages == 5 and #last.messages == 4)
+          expect(rawget(last, "absent") == nil)
         end
         last = step
         expect(w.hp > 0)""")

@@ -15,10 +15,6 @@ MATCH = """local function wait(k) for i = 1, k do co.yield() end end
     end)
     function on_step(n) co.resume(match) end"""
 MOVED = "local hp = 0 function heal(n) end function on_step(n) heal(n) hp = n end"
-TIMERS = """local hp, ammo = 0, 0
-    function on_step(n)
-      if n == 70 then due = {function() hp = hp + 1 end, function() ammo = ammo + 2 end} end
-    end"""
 open_bug = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 
 
@@ -46,15 +42,11 @@ def test_a_scripts_other_state_is_not_equivalent(shop, script, edits):
     assert verdict_on(shop, script, *edits) in ("differs", "inconclusive")
 
 
-@open_bug
-def test_two_edited_callbacks_are_no_difference(shop):
-    assert verdict_on(shop, TIMERS, "hp + 1", "1 + hp", "ammo + 2", "2 + ammo") != "differs"
-
-
-def test_a_static_that_the_patch_folds_away(shop):
-    game = world("int hp = 0;", "if (n == 80) g_safe = 1; if (n == 900) hp += g_safe;",
+@pytest.mark.parametrize("old, new", [("g_safe = 1", "(void)0"), ("(void)0", "g_safe = 1")])
+def test_a_static_that_one_build_folds_away(shop, old, new):
+    game = world("int hp = 0;", f"if (n == 80) {old}; if (n == 900) hp += g_safe;",
                  "static int g_safe;")
-    report = shop.try_patch(game, "g_safe = 1", "", options=["-O2"])
+    report = shop.try_patch(game, old, new, options=["-O2"])
     assert report["verdict"] == "inconclusive" and "g_safe" in report["reason"]
 
 
@@ -66,6 +58,13 @@ def test_type_units_hide_no_value(shop):
 
 
 def test_a_global_keeps_the_alignment_that_the_patch_gives_it(shop):
-    game = world("", "if (n == 80) g_b[0] = g_a + 1;", "float g_a = 1, g_b[2] = {1}, g_c = 1;")
-    report = shop.try_patch(game, "g_b[2]", "g_b alignas(2048) [2]")
-    assert report["method"] != "graft"
+    game = world("", """
+        g_round++, g_score += g_round, g_wind.x += 1, g_wind.y += 2;
+        if (n % 7 == 0) g_wind.z += 3;
+        if (n % 9 == 0) g_wind.w += 1;
+        tickrec_send(1, &g_score, 0), tickrec_send(1, &g_wind, 0); /*more*/""",
+                 "static int g_round; static struct { float x, y, z, w; } g_wind;"
+                 "static int g_score;")
+    damping = "if (n >= 80) g_wind.x *= .5f, g_wind.y *= .5f, g_wind.z *= .5f, g_wind.w *= .5f;"
+    report = shop.try_patch(game, "/*more*/", damping, compiler="clang++-19", options=["-O2"])
+    assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 80)

@@ -180,6 +180,9 @@ def test_the_step_that_crashed_is_searched(shop):
     for flags in ([], ["--step", 70]):
         write, = shop.json("blame", file, "aim", *flags)["writes"]
         assert (write["step"], write["old"], write["new"]) == (70, "&hp", "null")
+    assert "Step 70 never finished" in shop.tickrec("history", file, "aim").stdout
+    fix = shop.build(game.replace("++*aim", "if (aim) ++*aim"))
+    assert shop.json("blame", file, "aim", "--build", fix)["writes"][0]["step"] == 70
 
 
 def test_all_writes_include_those_before_the_window(shop):

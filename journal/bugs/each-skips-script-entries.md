@@ -1,0 +1,12 @@
+# `each` stopped at a hole in a script's table
+Kind: verdict. State: fixed.
+
+**Found by** a model tester.
+
+**How it showed.** Player 2 had left `players[id]`, and the check never saw player 3.
+
+**Cause.** `each` counted up from 1 until it found `nil`.
+
+**Fix.** It then goes on with all other keys.
+
+**Test.** `test_each_meets_every_entry_of_a_table_once` in `tests/e2e/checks/test_silent_passes.py`.

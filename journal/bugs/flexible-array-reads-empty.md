@@ -1,0 +1,12 @@
+# A check read a flexible array as empty
+Kind: verdict. State: fixed.
+
+**Found by** a model tester.
+
+**How it showed.** `each` saw no element of a last `int items[]`, and an index read `nil`.
+
+**Cause.** `Value` went by the declared size.
+
+**Fix.** Such an array has the rest of its block. Its length is in doubt, so `#` and `each` are an error.
+
+**Test.** `tests/e2e/checks/test_silent_passes.py`.

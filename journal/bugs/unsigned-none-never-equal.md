@@ -1,0 +1,12 @@
+# A `uint32_t` of -1 never equalled -1
+Kind: verdict. State: fixed.
+
+**Found by** a model tester.
+
+**How it showed.** `carrier ~= -1` always held, and `kills:has(-1)` never did.
+
+**Cause.** The value became a 64-bit Lua integer.
+
+**Fix.** Comparing two integers that are equal only in 32 bits is an error. A key is converted as the game converts it.
+
+**Test.** `tests/e2e/checks/test_silent_passes.py`.
