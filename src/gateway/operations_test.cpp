@@ -445,5 +445,22 @@ TEST_F(Operations, ARecorderWhoseBudgetIsLoweredSaysSoAndHandsMarksOnUntilItFits
   EXPECT_THAT(status().warnings(), IsEmpty());
 }
 
+TEST_F(Operations, RepairGoesOnWhileTheOnlyGatewayKeepsRestarting) {
+  protocol::ListHolds question;
+  const protocol::Keep keep = keep_of_new_mark();
+  question.set_mark(keep.hold().mark().id());
+  for (const char* holder : {"a", "b", "c"}) ASSERT_TRUE(ask(keep, holder));
+  universe.run_for(kSettle);
+  running.erase("west");
+  running.erase("a");
+  for (int i = 0; i < 5; ++i) {
+    start_gateway("east");
+    universe.run_for(12s);
+  }
+  int copies = 0;
+  for (const char* name : {"b", "c", "d", "e", "f"}) copies += ask(question, name)->holds_size();
+  EXPECT_EQ(copies, 3);
+}
+
 }  // namespace
 }  // namespace tickrec::gateway

@@ -92,8 +92,12 @@ class RealFile : public File, public std::enable_shared_from_this<RealFile> {
     ::sync_file_range(fd(), offset, size, SYNC_FILE_RANGE_WRITE);
   }
 
+  // The kernel forgets only whole folios, so the range is widened to the largest that there are.
   void forget_cached(uint64_t offset, uint64_t size) override {
-    ::posix_fadvise(fd(), offset, size, POSIX_FADV_DONTNEED);
+    constexpr uint64_t kFolioBytes = 2 << 20;
+    const uint64_t first = offset / kFolioBytes * kFolioBytes;
+    const uint64_t end = (offset + size + kFolioBytes - 1) / kFolioBytes * kFolioBytes;
+    ::posix_fadvise(fd(), first, size == 0 ? 0 : end - first, POSIX_FADV_DONTNEED);
   }
 
   Task<> sync() override { return sync_with(::fdatasync); }

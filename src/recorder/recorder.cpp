@@ -509,7 +509,9 @@ class Recorder::Service {
   }
 
   Answer<protocol::CopyHolds> copy_holds(Caller, protocol::CopyHolds order) {
-    co_return co_await repairer_->copy_holds(std::move(order));
+    protocol::CopyHolds::Reply reply = co_await repairer_->copy_holds(std::move(order));
+    gatewayless_repair_->note_order();
+    co_return reply;
   }
   Answer<protocol::CopySession> copy_session(Caller, protocol::CopySession order) {
     co_return co_await repairer_->copy_session(std::move(order));

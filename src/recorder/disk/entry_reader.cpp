@@ -16,9 +16,8 @@ struct Reading {
   uint32_t offset;
   uint32_t bytes;
 
-  std::optional<Bytes> payload(Source source) const {
+  std::optional<Bytes> payload() const {
     if (!file) return std::nullopt;
-    if (source == Source::kDevice) file->forget_cached(offset, bytes);
     std::optional<Bytes> entry = read_unless_damaged(*file, offset, bytes);
     if (!entry || !decode_entry(segment, offset, *entry)) return std::nullopt;
     entry->erase(0, kEntryHeaderBytes);
@@ -44,8 +43,13 @@ os::Task<Payloads> read_once(os::Loop& loop, const std::vector<Place>& places, S
     readings.push_back({file->second, file->first, place.offset, place.bytes});
   }
   return os::offload(loop, [readings = std::move(readings), source] {
+    // All before any is read, since each takes its neighbours with it.
+    for (const Reading& reading : readings) {
+      if (reading.file && source == Source::kDevice)
+        reading.file->forget_cached(reading.offset, reading.bytes);
+    }
     Payloads payloads;
-    for (const Reading& reading : readings) payloads.push_back(reading.payload(source));
+    for (const Reading& reading : readings) payloads.push_back(reading.payload());
     return payloads;
   });
 }

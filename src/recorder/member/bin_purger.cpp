@@ -21,6 +21,7 @@ BinPurger::BinPurger(os::Loop& loop, Store& store, ledger::Client& client, Ledge
       ended_(loop),
       tasks_(loop) {
   store.purge_from_bin = std::bind_front(&BinPurger::await_purge, this);
+  store.on_new_hold = std::bind_front(&BinPurger::note_new_hold, this);
   tasks_.spawn(run());
 }
 
@@ -34,31 +35,49 @@ os::Task<> BinPurger::await_purge(uint64_t bytes) {
     co_await ended_.wait_until(deadline);
 }
 
+uint64_t BinPurger::bytes_over(uint64_t level_bytes) const {
+  return std::max(store_.holds.all_held_bytes(), level_bytes) - level_bytes;
+}
+
+void BinPurger::note_new_hold(uint64_t bytes) {
+  has_new_hold_ = store_.holds.binned() > 0 && bytes_over(store_.most_bytes_with_bin()) > 0;
+  earned_bytes_ = has_new_hold_ ? earned_bytes_ + bytes : 0;
+}
+
+std::vector<MarkId> BinPurger::choose_marks() {
+  if (const std::optional<uint64_t> wanted = std::exchange(wanted_held_bytes_, {}))
+    return store_.holds.oldest_in_bin(bytes_over(*wanted), UINT64_MAX, kMostMarks);
+  if (!std::exchange(has_new_hold_, false)) return {};
+  // A quarter more, since marks are seldom of just one size.
+  return store_.holds.oldest_in_bin(
+      std::min(earned_bytes_, bytes_over(store_.most_bytes_with_bin())),
+      earned_bytes_ + earned_bytes_ / 4, kMostMarks);
+}
+
 os::Task<> BinPurger::run() {
   for (;;) {
     if (!wanted_held_bytes_) co_await wanted_.wait_for(kPeriod);
     ++rounds_begun_;
-    const uint64_t most_bytes = std::min(std::exchange(wanted_held_bytes_, {}).value_or(UINT64_MAX),
-                                         store_.most_bytes_with_bin());
-    const uint64_t held_bytes = store_.holds.all_held_bytes();
-    has_failed_ = has_failed_ && held_bytes > most_bytes;
-    if (held_bytes > most_bytes && store_.holds.binned() > 0) {
-      const os::Outcome<> purged = co_await os::attempt(purge(held_bytes - most_bytes));
+    has_failed_ = has_failed_ && bytes_over(store_.most_bytes_with_bin()) > 0;
+    if (const std::vector<MarkId> marks = choose_marks(); !marks.empty()) {
+      const uint64_t binned_before = bytes_over(store_.holds.held_bytes());
+      const os::Outcome<> purged = co_await os::attempt(purge(marks));
       if (!purged && !has_failed_)
         log::warning("the bin is full, and cannot be purged", "why", purged.error().what());
       has_failed_ = !purged;
+      has_new_hold_ = has_new_hold_ || has_failed_;
+      const uint64_t binned_now = std::min(binned_before, bytes_over(store_.holds.held_bytes()));
+      earned_bytes_ -= std::min(earned_bytes_, binned_before - binned_now);
     }
     ++rounds_ended_;
     ended_.notify();
   }
 }
 
-os::Task<> BinPurger::purge(uint64_t bytes) {
+os::Task<> BinPurger::purge(std::vector<MarkId> marks) {
   ledger::Change change;
   change.set_seen(watch_.entry());
-  for (const MarkId& mark : store_.holds.oldest_in_bin(bytes, kMostMarks))
-    change.mutable_purge_early()->add_marks(mark.bytes());
-  if (!change.has_purge_early()) co_return;
+  for (const MarkId& mark : marks) change.mutable_purge_early()->add_marks(mark.bytes());
   const auto changed = co_await client_.change(change.SerializeAsString(), kPurgeTime);
   co_await watch_.catch_up(changed.entry, loop_.now() + kPurgeTime);
 }

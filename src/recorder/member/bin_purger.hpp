@@ -4,18 +4,25 @@
 
 namespace tickrec::recorder {
 
-// Asks the ledger to purge the oldest marks in this recorder's bin when new copies need their room.
-// It destroys nothing itself (rule 28).
+// Asks the ledger to purge the oldest marks in this recorder's bin when new marks need their room.
+// However full the bin is, it asks for nothing without a new hold, and then for about that hold's
+// size, or what it lacks to be stored at all. It destroys nothing itself (rule 28).
 class BinPurger {
  public:
   // All of these must outlive it.
   BinPurger(os::Loop& loop, Store& store, ledger::Client& client, LedgerWatch& watch);
-  ~BinPurger() { store_.purge_from_bin = nullptr; }
+  ~BinPurger() {
+    store_.purge_from_bin = nullptr;
+    store_.on_new_hold = nullptr;
+  }
 
  private:
   os::Task<> await_purge(uint64_t bytes);
   os::Task<> run();
-  os::Task<> purge(uint64_t bytes);
+  void note_new_hold(uint64_t bytes);
+  uint64_t bytes_over(uint64_t level_bytes) const;
+  std::vector<MarkId> choose_marks();
+  os::Task<> purge(std::vector<MarkId> marks);
 
   os::Loop& loop_;
   Store& store_;
@@ -23,6 +30,8 @@ class BinPurger {
   LedgerWatch& watch_;
   // That all holds may take, if those that are waiting are to fit.
   std::optional<uint64_t> wanted_held_bytes_;
+  uint64_t earned_bytes_ = 0;  // That new holds have added to a full bin, with no purge as yet.
+  bool has_new_hold_ = false;
   uint64_t rounds_begun_ = 0;
   uint64_t rounds_ended_ = 0;
   bool has_failed_ = false;

@@ -153,5 +153,42 @@ TEST_F(Bin, AMarkIsPurgedWhenItsTimeIsUpAndAnOldDiskLearnsThat) {
   EXPECT_EQ(keep(machine, request), Keep::Reply::ENDED);
 }
 
+TEST_F(Bin, RepairPurgesNothingAndANewMarkOnlyItsOwnSize) {
+  start(3);
+  Machine& machine = machines()[0];
+  fill_share(machine);
+  for (const Keep& request : held) release(request);
+  const auto repair = [&] {
+    Keep copy = new_keep(kMarkBytes);
+    copy.set_repair(true);
+    return keep(machine, copy);
+  };
+  const auto purged = [&] {
+    universe.run_for(5s);
+    return std::ranges::count_if(held, std::bind_front(&Bin::is_purged, this));
+  };
+  for (int i = 0; i < 7; ++i) ASSERT_EQ(repair(), Keep::Reply::HELD);
+  EXPECT_EQ(purged(), 0);
+  held_on(machine, kMarkBytes / 100);
+  EXPECT_EQ(purged(), 0);
+  held_on(machine, kMarkBytes);
+  EXPECT_EQ(purged(), 1);
+  for (int i = 0; i < 10; ++i) repair();
+  EXPECT_EQ(purged(), 1);
+}
+
+TEST_F(Bin, ALoweredBudgetOrAFilledDiskPurgesNothing) {
+  start(4);
+  Machine& machine = non_keeper();
+  fill_share(machine);
+  for (const Keep& request : held) release(request);
+  machine.options.budget_bytes = 6 * kMB;
+  machine.restart();
+  universe.run_for(10s);
+  machine.storage.capacity_bytes = machine.storage.used_bytes();
+  universe.run_for(10s);
+  for (const Keep& request : held) EXPECT_FALSE(is_purged(request));
+}
+
 }  // namespace
 }  // namespace tickrec::recorder::testing

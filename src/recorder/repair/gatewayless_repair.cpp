@@ -37,12 +37,14 @@ GatewaylessRepair::GatewaylessRepair(os::Host& host, Store& store, const Recorde
       copies_(copies),
       count_here_(std::move(count_here)),
       needed_from_(host.loop.now() + kGatewayOverdue),
+      counts_from_(needed_from_),
       tasks_(host.loop) {
   tasks_.spawn(run());
 }
 
 void GatewaylessRepair::hear_from_gateway(const protocol::Inventory::Reply& reply) {
   needed_from_ = host_.loop.now() + protocol::heartbeat_of(reply) + kGatewayOverdue;
+  if (reply.caught_up() && !reply.marks_are_short()) counts_from_ = needed_from_;
   if (!old_disk_missed_by_) old_disk_missed_by_ = needed_from_;
   if (host_.loop.now() >= *old_disk_missed_by_ && !reply.marks_are_short())
     may_have_lost_its_own_ = false;
@@ -52,7 +54,7 @@ os::Task<> GatewaylessRepair::run() {
   for (os::Time last = host_.loop.now();;) {
     co_await os::sleep(host_.loop, last + kCountPeriod - host_.loop.now());
     last = host_.loop.now();
-    if (!is_needed()) {
+    if (last < counts_from_) {
       partners_.clear();
       sightings_.clear();
       continue;
@@ -62,6 +64,12 @@ os::Task<> GatewaylessRepair::run() {
     const os::Outcome<> done = co_await os::attempt(count_and_repair());
     if (!done) log::warning("could not count copies", "why", done.error().what());
   }
+}
+
+// A gateway that answers may still repair nothing: it may keep restarting, or be unable to call.
+bool GatewaylessRepair::is_needed(os::Time since) const {
+  const os::Time overdue = std::max(since, last_order_) + kGrace + kGatewayOverdue;
+  return host_.loop.now() >= std::min(needed_from_, overdue);
 }
 
 bool GatewaylessRepair::has_alarm_within(os::Duration time) const {
@@ -107,11 +115,11 @@ os::Task<> GatewaylessRepair::repair_mark(Census& census, MarkId mark, Census::H
                                           Census::Wish wish) {
   const os::Time since = std::ranges::min(holds | std::views::transform(&Census::Hold::first_seen));
   // In a large fleet the other holders may not have been asked yet.
-  if (is_needed() && since == census.began && !directory_.links_all()) {
+  if (host_.loop.now() >= needed_from_ && since == census.began && !directory_.links_all()) {
     os::Outcome<bool> counted = co_await os::attempt(has_counted_all(census, mark));
     if (!counted || !*counted) co_return;
   }
-  for (bool is_first = true; is_needed() && wish.attempt < protocol::kTargetsTried;
+  for (bool is_first = true; is_needed(since) && wish.attempt < protocol::kTargetsTried;
        is_first = false) {
     const std::optional<Census::Step> step = census.plan(holds, wish);
     if (!step) co_return;

@@ -1,5 +1,6 @@
 #include "recorder/store/eviction.hpp"
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <queue>
 
 #include "base/log.hpp"
@@ -80,7 +81,9 @@ std::optional<Step> last_marked_step(const StoredSession& session, const Holds& 
   if (copies.empty() || bases.empty()) return std::nullopt;
   const Step first(session.info().first_step());
   if (bases.begin()->first.first != first) return std::nullopt;
-  const StepSet kept = session.coverage().restorable();
+  Coverage coverage = session.coverage();
+  coverage.add(holds.coverage_of(session.id()));  // A step that hangs is only in its mark.
+  const StepSet kept = coverage.restorable();
   std::optional<Step> last;
   for (const Copy* copy : copies) {
     if (copy->follows_up() || holds.is_binned(copy->mark)) continue;
@@ -156,6 +159,23 @@ void take(History& history, const Victim& victim, std::optional<Step> marked = {
     log::info("evicted", "session", victim.session, "first", steps.first, "last", steps.last);
 }
 
+using ObjectSet = boost::unordered_flat_set<const StoredObject*>;
+
+// What a session's start takes beyond what is held or `counted`, to which it adds.
+uint64_t weigh_start(const StoredSession& session, ObjectSet& counted) {
+  uint64_t bytes = 0;
+  for (const Piece::Kind kind : {Piece::BASE, Piece::LOG}) {
+    const auto end = session.after_start(kind).begin();
+    for (auto piece = session.shelf(kind).begin(); piece != end; ++piece) {
+      for (const StoredObject* object : piece->second.pins.objects()) {
+        if (object->held_pins == 0 && (object->pins == 1 || counted.insert(object).second))
+          bytes += object->content_bytes;
+      }
+    }
+  }
+  return bytes;
+}
+
 }  // namespace
 
 bool evict(History& history, const Holds& holds, Changes& changes, Tier tier, os::Time now,
@@ -189,14 +209,19 @@ bool limit_starts(History& history, Changes& changes, uint64_t bytes) {
     if (const auto victim = start_of(id, session)) victims.push_back(*victim);
     kept_bytes += session.start_bytes();
   }
-  if (kept_bytes <= bytes) return false;
+  if (kept_bytes <= bytes) return false;  // Even if they share nothing.
   std::ranges::sort(victims, std::greater<>());
-  for (; kept_bytes > bytes; victims.pop_back()) {
-    kept_bytes -= history.find(victims.back().session)->start_bytes();
-    take(history, victims.back());
-    changes.session_changed(victims.back().session);
+  ObjectSet counted;
+  uint64_t newer_bytes = 0;
+  const auto first_over = std::ranges::find_if(victims, [&](const Victim& victim) {
+    newer_bytes += weigh_start(*history.find(victim.session), counted);
+    return newer_bytes > bytes;
+  });
+  for (const Victim& victim : std::ranges::subrange(first_over, victims.end())) {
+    take(history, victim);
+    changes.session_changed(victim.session);
   }
-  return true;
+  return first_over != victims.end();
 }
 
 }  // namespace tickrec::recorder

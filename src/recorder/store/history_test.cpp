@@ -342,5 +342,35 @@ TEST_F(Evicting, ShrinksToABudgetThatWasLowered) {
   EXPECT_TRUE(has(machine, request));
 }
 
+TEST_F(Evicting, CountsOnceWhatStartsShare) {
+  const Piece map = piece(Piece::BASE, 0, 0, 1 * kMB, 10);
+  std::vector<Piece> first_runs;
+  for (int i = 0; i < 8; ++i) {
+    Room room = new_room();
+    play(room, 30);
+    room.pieces[1] = map;
+    first_runs.push_back(room.pieces[2]);
+    Keep mark = keep_of(room, play(room, 10));
+    mark.mutable_hold()->mutable_mark()->set_step(room.next_step - 1);
+    store(machine, room, room.pieces, true);
+    ASSERT_EQ(keep(machine, mark), Keep::Reply::HELD);
+  }
+  flood(machine, 15 * kMB);
+  EXPECT_TRUE(serves(machine, first_runs));
+}
+
+TEST_F(Evicting, SparesTheStartOfASessionWhoseMarkedStepIsOnlyInItsMark) {
+  Room room = new_room();
+  const std::vector<Piece> start = play(room, 30);
+  std::vector<Piece> window = play(room, 10);
+  store(machine, room, room.pieces, true);
+  window.push_back(piece(Piece::LOG, room.next_step, room.next_step, 100));
+  Keep mark = keep_of(room, window);
+  mark.mutable_hold()->mutable_mark()->set_step(room.next_step);
+  ASSERT_EQ(keep(machine, mark), Keep::Reply::HELD);
+  flood(machine, 15 * kMB);
+  EXPECT_TRUE(serves(machine, start));
+}
+
 }  // namespace
 }  // namespace tickrec::recorder::testing

@@ -96,6 +96,13 @@ Copy::Copy(const format::Hold& hold, ObjectTable& objects)
   }
 }
 
+uint64_t Copy::own_bytes() const {
+  uint64_t sum = record_footprint(*this);
+  for (const StoredObject* object : pins.objects())
+    sum += object->held_pins == 1 ? object->footprint() : 0;
+  return sum;
+}
+
 Copy& Holds::reserve(const format::Hold& hold, const Bytes& payload) {
   require_same_session(hold);
   Copy* copy = find(HoldId(hold.id()));
@@ -143,8 +150,7 @@ void Holds::set_outside_share(Copy& copy, bool outside) {
 
 void Holds::put_in_bin(const MarkId& mark, uint64_t version) {
   if (!by_mark_.contains(mark)) return;
-  if (bin_.insert_or_assign(mark, version).second)
-    held_at_release_bytes_ = std::max(held_at_release_bytes_, held_bytes());
+  bin_.insert_or_assign(mark, version);
   review_bin(mark);
 }
 
@@ -194,7 +200,6 @@ void Holds::end(Copy& copy) {
   record_bytes_ -= record_footprint(copy);
   if (copy.pins.is_outside_share()) outside_record_bytes_ -= record_footprint(copy);
   copies_.erase(id);
-  held_at_release_bytes_ = std::min(held_at_release_bytes_, all_held_bytes());
 }
 
 void Holds::drop(Copy& copy) {
@@ -337,7 +342,8 @@ uint64_t Holds::weigh(const std::set<MarkId>& marks) const {
   return bytes;
 }
 
-std::vector<MarkId> Holds::oldest_in_bin(uint64_t bytes, size_t most_marks) const {
+std::vector<MarkId> Holds::oldest_in_bin(uint64_t bytes, uint64_t most_bytes,
+                                         size_t most_marks) const {
   std::set<std::pair<uint64_t, MarkId>> by_age;
   for (const auto& [mark, version] : bin_) by_age.emplace(version, mark);
   std::vector<MarkId> marks;
@@ -346,6 +352,7 @@ std::vector<MarkId> Holds::oldest_in_bin(uint64_t bytes, size_t most_marks) cons
   std::unordered_map<const StoredObject*, uint32_t> pins;
   for (const auto& [version, mark] : by_age) {
     if (freed_bytes >= bytes) break;
+    const size_t useful_before = useful_marks;
     marks.push_back(mark);
     for (const HoldId& id : of_mark(mark)) {
       for (const StoredObject* object : copies_.at(id).pins.objects()) {
@@ -354,6 +361,10 @@ std::vector<MarkId> Holds::oldest_in_bin(uint64_t bytes, size_t most_marks) cons
         useful_marks = marks.size();
       }
       freed_bytes += record_footprint(copies_.at(id));
+    }
+    if (freed_bytes > most_bytes) {
+      marks.resize(std::min(useful_before, most_marks));
+      return marks;
     }
   }
   marks.resize(std::min(freed_bytes >= bytes ? marks.size() : useful_marks, most_marks));

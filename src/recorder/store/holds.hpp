@@ -62,6 +62,8 @@ struct Copy {
   bool follows_up() const { return purpose >= format::Hold::SHORTCUT; }  // An acknowledgement.
   // Whether it may be counted at this instant (rule 10). `state` follows a little later.
   bool sound() const { return record.synced() && pins.sound(); }
+  // What it takes on disk, without what other holds have too.
+  uint64_t own_bytes() const;
 
   HoldId id;
   MarkId mark;
@@ -143,13 +145,11 @@ class Holds {
     return all_held_bytes() - objects_.outside_share_bytes() - outside_record_bytes_;
   }
   uint64_t all_held_bytes() const { return objects_.held_bytes() + record_bytes_; }
-  // The most that held_bytes() has been at a release, or what all_held_bytes() has since fallen to.
-  uint64_t held_at_release_bytes() const { return held_at_release_bytes_; }
   bool is_binned(const MarkId& mark) const { return bin_.contains(mark); }
   size_t binned() const { return bin_.size(); }
   // The marks that were released first, as far as it takes to free `bytes`. It leaves out those at
-  // the end that would free no object.
-  std::vector<MarkId> oldest_in_bin(uint64_t bytes, size_t most_marks) const;
+  // the end that would free no object, and stops before they would free over `most_bytes`.
+  std::vector<MarkId> oldest_in_bin(uint64_t bytes, uint64_t most_bytes, size_t most_marks) const;
   // By how much held_bytes() would fall without these marks.
   uint64_t weigh(const std::set<MarkId>& marks) const;
 
@@ -180,7 +180,6 @@ class Holds {
   std::map<Erased, Record> erasures_;
   std::map<MarkId, uint64_t> bin_;  // With each release's version.
   std::deque<std::pair<os::Time, HoldId>> outside_share_until_;
-  uint64_t held_at_release_bytes_ = 0;
   uint64_t record_bytes_ = 0;
   uint64_t outside_record_bytes_ = 0;
   uint64_t mended_ = 0;

@@ -158,7 +158,7 @@ os::Task<Keep::Reply> Store::keep(Keep request) {
   attempt.repair = request.repair();
   attempt.may_prove_spare = request.repair() && request.may_prove_spare();
   // One for its estimated size, and one for its real size.
-  attempt.purges_left = request.repair() && request.up_to_percent() != 0 ? 0 : 2;
+  attempt.purges_left = request.repair() ? 0 : 2;
 
   for (int waits = 0; waits < kMostWaits; ++waits) {
     Progress progress = advance(attempt);
@@ -204,8 +204,7 @@ uint64_t Store::room_for_holds_bytes() const {
 uint64_t Store::most_bytes_with_bin() const {
   constexpr uint64_t kBinPercent = 10;
   const Budget& capacity = volume.capacity();
-  const uint64_t for_marks =
-      std::max({share_bytes(), holds.held_bytes(), holds.held_at_release_bytes()});
+  const uint64_t for_marks = std::max(share_bytes(), holds.held_bytes());
   return std::min(room_for_holds_bytes(), for_marks + capacity.bytes() / 100 * kBinPercent);
 }
 
@@ -249,6 +248,8 @@ Store::Progress Store::advance(Attempt& attempt) {
   }
   if (attempt.repair && copy.reserved())
     settled_at_ = std::max(settled_at_, loop_.now() + kSettlingTime);
+  if (!attempt.repair && copy.reserved() && !copy.pins.is_outside_share() && on_new_hold)
+    on_new_hold(copy.own_bytes());
   if (!attempt.repair) copy.made = loop_.now();
   if (!attempt.repair && !copy.within_share)
     most_admitted_bytes_ = std::max(most_admitted_bytes_, holds.held_bytes());
@@ -302,7 +303,7 @@ std::optional<Store::Progress> Store::admit(Copy& copy, Attempt& attempt) {
   return refuse_or_purge(copy, attempt, holds.all_held_bytes() - most_bytes);
 }
 
-// Rule 28. No mark is purged for a copy that is itself outside the share, or is only being moved.
+// Rule 28. No mark is purged for a copy that is itself outside the share, or is made by repair.
 Store::Progress Store::refuse_or_purge(Copy& copy, Attempt& attempt, uint64_t lacking_bytes) {
   if (lacking_bytes > 0 && holds.binned() > 0 && purge_from_bin && attempt.purges_left > 0 &&
       !copy.pins.is_outside_share()) {

@@ -40,11 +40,14 @@ class Store {
   os::Task<> review();
 
   uint64_t share_bytes() const;
-  // Once all holds take more, the bin's oldest marks should be purged. The bin has its own part of
-  // the budget, and whatever marks leave of their share. So only new copies ever crowd it.
+  // Once all holds take more, each new mark pushes the oldest out of the bin. The bin has its own
+  // part of the budget, and whatever marks leave of their share.
   uint64_t most_bytes_with_bin() const;
-  // Tries to have marks purged that take this many bytes. It does not throw. May be unset.
+  // Rule 28: only a hold that comes from its maker calls these two. They may be unset.
+  // Tries to have marks purged that take this many bytes, for a hold that waits. It does not throw.
   std::function<os::Task<>(uint64_t bytes)> purge_from_bin;
+  // A new hold has added this many bytes.
+  std::function<void(uint64_t bytes)> on_new_hold;
   uint64_t keeper_bytes = 0;  // Of the ledger's files.
   // These two are as in Usage.
   bool is_overfull() const {
