@@ -12,6 +12,7 @@ namespace tickrec::cli {
 namespace {
 
 using rerun::BackupFolder;
+using Shelf = BackupFolder::Shelf;
 
 constexpr uint64_t kUsualJobs = 4;
 
@@ -41,8 +42,32 @@ uint64_t set_released_aside(Context& context, const BackupFolder& folder) {
   const protocol::SearchMarks::Reply released = search_marks(context, filter);
   if (!released.as_of().confirmed()) return 0;
   return std::ranges::count_if(released.marks(), [&](const protocol::MarkSummary& summary) {
-    return folder.move_to(BackupFolder::Shelf::kReleased, MarkId(summary.mark().id()));
+    return folder.move_to(Shelf::kReleased, MarkId(summary.mark().id()));
   });
+}
+
+struct Chosen {
+  std::set<MarkId> marks;  // By id: neighbours in time share a world, which jobs would fetch twice.
+  bool is_confirmed = true;
+};
+
+// A filter chooses which marks enter the backup. Those that are in it are kept up to date anyway.
+Chosen choose(Context& context, const MarkChoice& choice, const BackupFolder& folder) {
+  Chosen chosen;
+  const protocol::SearchMarks::Reply found = search_marks(context, choice.filter());
+  warn_of_silence(found.silent_recorders());
+  chosen.is_confirmed = found.as_of().confirmed();
+  for (const protocol::MarkSummary& summary : found.marks())
+    chosen.marks.emplace(summary.mark().id());
+  if (choice.empty()) return chosen;
+  const protocol::SearchMarks::Reply live = search_marks(context, {});
+  chosen.is_confirmed = chosen.is_confirmed && live.as_of().confirmed();
+  for (const protocol::MarkSummary& summary : live.marks()) {
+    const MarkId mark(summary.mark().id());
+    if (exists(folder.file_of(mark)) || exists(folder.file_of(mark, Shelf::kReleased)))
+      chosen.marks.insert(mark);
+  }
+  return chosen;
 }
 
 struct Backup {
@@ -55,7 +80,7 @@ struct Backup {
   void declare(Arguments& arguments) {
     arguments.required("FOLDER", path, "An earlier backup, or an empty or new folder");
     choice.declare(arguments);
-    arguments.flag("--verify", verifies, "Read the whole backup, and mend what is damaged");
+    arguments.flag("--verify", verifies, "Accepted for older scripts: every run verifies");
     arguments.flag("--prune", prunes, "Delete the backup's copies of released marks");
     arguments.optional("--jobs", at_once, "Marks at once (default: 4)");
   }
@@ -63,24 +88,27 @@ struct Backup {
   Exit run(Context& context) const {
     if (prunes && !choice.empty()) fail(Cause::kInvalid, "--prune takes no filter");
     rerun::MarkJobs jobs = mark_jobs(context, at_once, "Backing up");
-    const protocol::SearchMarks::Reply found = search_marks(context, choice.filter());
-    warn_of_silence(found.silent_recorders());
-    std::vector<MarkId> marks;
-    for (const protocol::MarkSummary& summary : found.marks())
-      marks.emplace_back(summary.mark().id());
-    // Neighbours in time share a world, which several jobs would then fetch at once.
-    std::ranges::sort(marks);
-
+    context.ask(protocol::GetVersion());  // No folder is made for a cluster that is not there.
     BackupFolder folder(path, BackupFolder::Use::kWrite);
-    const uint64_t damaged = verifies ? remove_damaged_objects(folder) : 0;
+    const uint64_t damaged = folder.objects().check();
+    const auto [chosen, is_confirmed] = choose(context, choice, folder);
+    const std::vector<MarkId> marks(chosen.begin(), chosen.end());
     rerun::BackupCounts counts;
-    back_up(marks, folder, jobs, counts);
-    const uint64_t released = set_released_aside(context, folder);
-    if (verifies) find_incomplete_marks(folder, jobs);
-    const bool is_confirmed = found.as_of().confirmed();
-    // Otherwise a mark that has been taken out of the bin could still be among the released.
-    const bool may_prune = is_confirmed && jobs.problems.empty();
-    const uint64_t pruned = prunes && may_prune ? prune(folder) : 0;
+    uint64_t released = 0;
+    uint64_t pruned = 0;
+    try {
+      back_up(marks, folder, jobs, counts);
+    } catch (const Error& error) {
+      if (error.cause() != Cause::kDiskFull || !prunes) throw;
+      released = set_released_aside(context, folder);
+      pruned = prune(folder, jobs);
+      counts.unchanged = 0;
+      back_up(marks, folder, jobs, counts);
+    }
+    released += set_released_aside(context, folder);
+    find_incomplete_marks(folder, Shelf::kMarks, jobs);
+    if (prunes && is_confirmed && jobs.problems.empty()) pruned += prune(folder, jobs);
+    find_incomplete_marks(folder, Shelf::kReleased, jobs);
 
     const size_t total = folder.marks().size();
     std::string sentences = fmt::format(
@@ -88,8 +116,10 @@ struct Backup {
         "has {} in all.",
         counts.added.load(), counts.updated.load(), counts.unchanged.load(), released,
         jobs.problems.size(), format_size(counts.bytes), total);
-    if (verifies) sentences += fmt::format(" Damaged objects: {}.", damaged);
+    if (verifies || damaged > 0) sentences += fmt::format(" Damaged objects: {}.", damaged);
     if (prunes) sentences += fmt::format(" Pruned: {}.", pruned);
+    if (const size_t left = folder.marks(Shelf::kReleased).size(); prunes && left > 0)
+      sentences += fmt::format(" Left in released/, with no release confirmed: {}.", left);
     if (!is_confirmed)
       sentences += "\nThe ledger is out of reach, so new marks and edits may be missing.";
     const Exit exit = report(context,

@@ -11,6 +11,20 @@
 namespace tickrec::cli {
 namespace {
 
+// Whether the last edit of each key in `earlier` is among `edits`, or has been followed by another.
+bool has_edits(const std::vector<format::Fact>& edits, const std::vector<format::Fact>& earlier) {
+  return std::ranges::all_of(rerun::latest_values(earlier), [&](const auto& entry) {
+    int64_t made = 0;
+    for (const format::Fact& edit : earlier) {
+      if (edit.key() == entry.first) made = std::max<int64_t>(made, edit.unix_ms());
+    }
+    return std::ranges::any_of(edits, [&](const format::Fact& edit) {
+      return edit.key() == entry.first &&
+             (edit.value() == entry.second || std::cmp_greater(edit.unix_ms(), made));
+    });
+  });
+}
+
 struct Export {
   Target target;
   std::string output;
@@ -32,15 +46,20 @@ struct Export {
     if (earlier.archive().kind() != format::ArchiveKind::kExport || earlier.mark() == nullptr)
       return false;
     const std::string mark = to_hex(earlier.mark()->id());
-    Target source{.name = mark};
+    std::unique_ptr<rerun::Recording> other;
     if (names_a_file(target.name)) {
       std::filesystem::path file = target.name;
       if (rerun::FileRecording(file).session().id() != earlier.session().id())
         file = format::recording_in(file.parent_path(), SessionId(earlier.session().id()));
       if (equivalent(file, path)) return false;
-      source = {.name = absolute(file), .mark_in_file = mark};
+      other = std::make_unique<rerun::FileRecording>(file, mark);
+    } else {
+      rerun::Cluster cluster = cluster_of(context);
+      cluster.cache.reset();  // It is no copy: anything may be dropped from it.
+      other = rerun::ClusterRecording::of_mark(cluster, mark);
     }
-    const auto other = source.open(context);
+    rerun::Gaps gaps;  // They matter only if `earlier` has what they lack, which is seen below.
+    if (!has_edits(other->gather(gaps, false), earlier.facts())) return false;
     std::vector<protocol::Wanted> wanted;
     for (const format::Hold& hold : earlier.holds()) {
       if (std::ranges::count(other->holds(), hold.id(), &format::Hold::id) == 0) return false;
@@ -81,16 +100,15 @@ struct Export {
                       {"bytes", exported.bytes},
                       {"has_start", exported.has_start},
                       {"missing_uploads", exported.missing_uploads},
+                      {"gaps", exported.gaps.clauses()},
                       {"silent_recorders", recording->silent_recorders()}});
     } else {
       fmt::print("Wrote {0} ({1}). It needs no cluster: tickrec rerun {0}\n", printable(path),
                  format_size(exported.bytes));
-      if (exported.missing_uploads > 0)
-        fmt::print("But it lacks {} of the clients' uploads, which are out of reach.\n",
-                   exported.missing_uploads);
-      if (!window_only) warn_of_silence(recording->silent_recorders());
+      for (const std::string& gap : exported.gaps.clauses())
+        fmt::print("But it may not be whole: {}.\n", gap);
     }
-    return exported.missing_uploads == 0 ? Exit::kOk : Exit::kRefused;
+    return exported.gaps.empty() ? Exit::kOk : Exit::kRefused;
   }
 };
 

@@ -63,17 +63,13 @@ Exit report(Cause cause, std::string_view text, bool json) {
   return refused ? Exit::kRefused : Exit::kCouldNotRun;
 }
 
-// A cluster that was tried once, and stopped, still comes before the user's own settings.
 std::string advice_on(const Error& error, const std::optional<Context>& context) {
   const std::filesystem::path local = protocol::default_cluster_folder() / "tickrec.toml";
   if (error.cause() != Cause::kUnavailable || !context || context->settings_file() != local ||
       local_cluster::is_running(local.parent_path())) {
     return "";
   }
-  return fmt::format(
-      "\nThe local cluster is not running. Start it with 'tickrec up', or delete {} to use "
-      "~/.config/tickrec/tickrec.toml",
-      local.native());
+  return "\nThe local cluster is not running. Start it with 'tickrec up'";
 }
 
 class Program {

@@ -38,6 +38,11 @@ struct Mark {
     const protocol::Marked marked = context.run(
         is_new ? marker.mark(id, marked_step, info(context), window) : marker.widen(id, window));
     Context::progress("");
+    if (marked.is_unconfirmed) {
+      fmt::print(stderr,
+                 "The ledger did not answer, so this mark may have been released, and would then "
+                 "keep nothing.\n");
+    }
     if (context.json()) {
       Context::print(api::to_json(marked));
       return Exit::kOk;

@@ -80,8 +80,10 @@ std::unique_ptr<rerun::Recording> Target::open(Context& context) const {
     fail(Cause::kInvalid, "--mark is only for a file; give the mark's id alone");
   const rerun::Cluster cluster = cluster_of(context);
   if (!names_session(context, name)) {
-    auto recording = rerun::ClusterRecording::of_mark(cluster, name);
-    warn_of_silence(recording->silent_recorders());
+    rerun::Gaps gaps;
+    auto recording = rerun::ClusterRecording::of_mark(cluster, name, gaps);
+    for (const std::string& gap : gaps.clauses())
+      fmt::print(stderr, "This may be incomplete: {}.\n", gap);
     context.ledger_confirmed = !recording->is_unconfirmed();
     if (recording->is_unconfirmed())
       fmt::print(stderr,
@@ -102,6 +104,9 @@ rerun::PlayerOptions Target::player() const {
 
 rerun::Trial Target::trial(rerun::Recording& recording, const std::string& build_path,
                            const std::string& check_path) const {
+  // A verdict on "the mark" must be on all of it.
+  const bool judges = !build_path.empty() || !check_path.empty();
+  if (judges && !choice.step && !(choice.from && choice.to)) recording.window_gaps().require_none();
   rerun::Trial trial{.steps = recording.steps(choice),
                      .ignored_paths = ignored_paths,
                      .first_step_is_chosen = choice.from.has_value(),

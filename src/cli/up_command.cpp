@@ -77,7 +77,7 @@ struct Up {
     fmt::print("A cluster of {} recorder{} is running on loopback.\n  Web page: {}\n", size,
                size == 1 ? "" : "s", web);
     const bool usual = layout.folder() == protocol::default_cluster_folder();
-    if (!usual) {
+    if (protocol::default_settings_file() != layout.user_settings()) {
       fmt::print("  To use it: export TICKREC_CONFIG={}\n",
                  printable(layout.user_settings().native()));
     }

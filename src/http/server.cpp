@@ -195,8 +195,9 @@ class Conversation {
     Handler::Admission admission = handler_.admit(request);
     if (auto* refusal = std::get_if<Response>(&admission)) co_return std::move(*refusal);
 
-    idle_.reset();
     const uint64_t limit = std::get<uint64_t>(admission);
+    // Only a caller who may send a body keeps its place while that is awaited.
+    if (limit > 0) idle_.reset();
     limits::check_bytes("the request's body", parser.content_length().value_or(0), limit);
     parser.body_limit(limit);
     const os::Time body_deadline = loop_.now() + kBodyTime;
@@ -205,6 +206,7 @@ class Conversation {
       co_await stream_.write(std::move(go_on), body_deadline);
     }
     while (!parser.is_done()) co_await parse_more(parser, body_deadline);
+    idle_.reset();
     request.body = std::move(parser.get().body());
     // It may have waited out a pause or a partition, and its sender has since tried elsewhere.
     if (request.method != "GET" && request.method != "HEAD" && stream_.has_peer_hung_up())

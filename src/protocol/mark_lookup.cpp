@@ -163,14 +163,21 @@ class MarkLookup {
     return std::max<size_t>(pending_ + failed_.size() + unasked_, silent_.value_or(0));
   }
 
-  bool lacks_a_saved_window(const LocateMark::Reply& reply) const {
+  std::vector<format::Steps> missing_windows(const LocateMark::Reply& reply) const {
     const auto is_missing = [&](const format::Steps& saved) {
       return std::ranges::none_of(reply.holds(), [&](const format::Hold& hold) {
         const StepRange steps = format::window_of(hold);
         return is_window(hold) && steps.spanning(format::to_range(saved)) == steps;
       });
     };
-    return standing_ && std::ranges::any_of(standing_->windows(), is_missing);
+    std::vector<format::Steps> missing;
+    if (standing_)
+      std::ranges::copy_if(standing_->windows(), std::back_inserter(missing), is_missing);
+    return missing;
+  }
+
+  bool lacks_a_saved_window(const LocateMark::Reply& reply) const {
+    return !missing_windows(reply).empty();
   }
 
   bool knows_saved_windows() const { return is_confirmed() && !standing_->windows().empty(); }
@@ -239,6 +246,7 @@ class MarkLookup {
     reply.set_settled(!is_new());
     reply.set_confirmed(is_confirmed());
     if (may_lack_a_window(reply)) reply.set_unheard(unheard());
+    for (const format::Steps& steps : missing_windows(reply)) *reply.add_missing_windows() = steps;
     return reply;
   }
 

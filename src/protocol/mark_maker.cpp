@@ -180,7 +180,9 @@ os::Task<Marked> MarkMaker::widen(std::string mark, Window window) {
     asked = asked.spanning(kept->steps);
     last = std::max(last, kept->steps.last);
   }
-  co_return co_await hold(Hold::WIDENED, info, asked, last);
+  Marked marked = co_await hold(Hold::WIDENED, info, asked, last);
+  marked.is_unconfirmed = !located.confirmed();
+  co_return marked;
 }
 
 os::Task<Marked> MarkMaker::hold(Hold::Purpose purpose, format::MarkInfo mark, StepRange asked,

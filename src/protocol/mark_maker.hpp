@@ -21,6 +21,7 @@ struct Marked {
   format::Hold hold;  // Its `shortened` says what could not be held.
   std::vector<RecorderInfo> holders;
   unsigned silent_recorders = 0;  // They may have screenshots and frames that it lacks.
+  bool is_unconfirmed = false;    // Of a widening: the mark may have been released.
 };
 
 // Has a window enrolled at once, so that every gateway shows it. If that fails, gateways do it

@@ -172,14 +172,22 @@ std::string default_machine() {
   return host_name() + "-" + format::object_id(id).hex().substr(0, 4);
 }
 
+bool names_a_cluster(const fs::path& file) {
+  return std::ranges::any_of(read_settings_file(file), [](const SettingLine& line) {
+    return boost::iequals(line.key, "gateways") || boost::iequals(line.key, "recorders") ||
+           boost::iequals(line.key, "token");
+  });
+}
+
 fs::path choose_file(const std::map<std::string, std::string>& flags) {
   if (flags.contains("config")) return flags.at("config");
   if (std::string named = variable("TICKREC_CONFIG"); !named.empty()) return named;
-  for (const fs::path& usual : {default_cluster_folder() / "tickrec.toml",
-                                user_folder("XDG_CONFIG_HOME", ".config") / "tickrec.toml"}) {
-    if (std::error_code ignored; fs::exists(usual, ignored)) return usual;
-  }
-  return {};
+  const fs::path own = user_folder("XDG_CONFIG_HOME", ".config") / "tickrec.toml";
+  fs::path local = default_cluster_folder() / "tickrec.toml";
+  std::error_code ignored;
+  const bool has_own = fs::exists(own, ignored);
+  if (fs::exists(local, ignored) && !(has_own && names_a_cluster(own))) return local;
+  return has_own ? own : "";
 }
 
 void set_key(Settings& settings, const Key& key, Text text, Text origin) {
@@ -265,6 +273,8 @@ Settings restore_settings(const std::map<std::string, std::string>& given) {
   }
   return settings;
 }
+
+fs::path default_settings_file() { return choose_file({}); }
 
 fs::path default_cluster_folder() { return user_folder("XDG_STATE_HOME", ".local/state"); }
 

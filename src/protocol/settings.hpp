@@ -53,13 +53,15 @@ std::string setting_flag(std::string_view key);
 bool is_given(const std::map<std::string, std::string>& flags, const std::string& key);
 
 // `flags` maps keys to their text, and `config` to the settings file. Without that or
-// TICKREC_CONFIG, the file of the cluster that `tickrec up` starts by default is read, or else
-// ~/.config/tickrec/tickrec.toml, if either is there. Also sets the log level. Throws kInvalid,
-// naming the key and where it came from.
+// TICKREC_CONFIG, it is ~/.config/tickrec/tickrec.toml. The file of the cluster that `tickrec up`
+// starts by default stands in only if that names no cluster. Also sets the log level. Throws
+// kInvalid, naming the key and where it came from.
 Settings load_settings(const std::map<std::string, std::string>& flags = {});
 // The settings that had this `given`, whatever the files and TICKREC_ variables say now.
 Settings restore_settings(const std::map<std::string, std::string>& given);
 
+// The one that load_settings() reads if no flag names one. Empty if there is none.
+std::filesystem::path default_settings_file();
 // Where `tickrec up` keeps a cluster unless it is told otherwise.
 std::filesystem::path default_cluster_folder();
 

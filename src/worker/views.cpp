@@ -139,41 +139,49 @@ std::string Views::answer(const Query& query, const Bench& bench) {
   const rerun::StepChoice choice{.from = number(query, "from"), .to = number(query, "to")};
   protocol::DescribeMark describe;
   describe.set_mark(query.mark());
-  const protocol::MarkSummary mark =
-      bench.cluster.real.run(bench.cluster.gateways.call(describe)).summary();
+  const auto described = bench.cluster.real.run(bench.cluster.gateways.call(describe));
+  const protocol::MarkSummary& mark = described.summary();
   // Locating a mark lists all that it holds, which may be hours, so steps that were played before
   // do without. A released mark is never shown from memory: locating it throws.
   std::unique_ptr<rerun::Recording> located;
   const auto recording = [&]() -> rerun::Recording& {
-    if (!located) located = rerun::ClusterRecording::of_mark(bench.cluster, query.mark());
+    if (located) return *located;
+    rerun::Gaps gaps;
+    auto opened = rerun::ClusterRecording::of_mark(bench.cluster, query.mark(), gaps);
+    // Steps that the caller names are shown if they can be. Nothing else rests on half a window.
+    if (!choice.from || !choice.to || !query.body().empty() || !text(query, "build").empty())
+      gaps.require_none();
+    located = std::move(opened);
     return *located;
   };
   rerun::Trial trial;
   trial.steps = choice.from && choice.to && !mark.has_release()
                     ? StepRange{Step(*choice.from), Step(*choice.to)}
                     : recording().steps(choice);
+  if (trial.steps.first > trial.steps.last)
+    fail(Cause::kInvalid, "the first step is after the last");
   trial.ignored_paths = rerun::split_paths(text(query, "ignore"));
   trial.player.afresh = number(query, "afresh").value_or(0) != 0;
   trial.first_step_is_chosen = choice.from && number(query, "whole").value_or(0) == 0;
   trial.progress = bench.progress;
   const std::string build = choose_build(query, trial);
 
-  Json common{{"build", build.empty() ? Json() : Json(build)}};
+  Json common{{"build", build.empty() ? Json() : Json(build)},
+              {"ledger_confirmed", described.as_of().confirmed()}};
   if (play != nullptr) return with_members(play(query, recording(), std::move(trial)), common);
 
+  // Marks of one session share a play only if the patch takes over at the same step.
+  const bool starts_as_usual = trial.patched && !trial.first_step_is_chosen;
+  const Step patch_start = starts_as_usual ? recording().window().first : trial.steps.first;
   Recent<Played>& recent = trial.steps.count() == 1 ? single_steps_ : timelines_;
-  const auto played =
-      recent.find_or_keep(fmt::format("{} {} {} {} {} {}", to_hex(mark.mark().session()),
-                                      trial.steps, trial.patched && trial.first_step_is_chosen,
-                                      build, trial.player.afresh, text(query, "ignore")),
-                          std::make_shared<Played>());
+  const auto played = recent.find_or_keep(
+      fmt::format("{} {} {} {} {} {} {}", to_hex(mark.mark().session()), patch_start.number(),
+                  trial.steps, trial.patched && trial.first_step_is_chosen, build,
+                  trial.player.afresh, text(query, "ignore")),
+      std::make_shared<Played>());
   std::unique_lock lock(played->mutex, std::defer_lock);
   while (!lock.try_lock_for(kWaitBetweenReports)) bench.progress(trial.steps.first, trial.steps);
-  if (!played->timeline) {
-    const bool starts_as_usual = trial.patched && !trial.first_step_is_chosen;
-    played->timeline.emplace(recording(), trial,
-                             starts_as_usual ? recording().window().first : trial.steps.first);
-  }
+  if (!played->timeline) played->timeline.emplace(recording(), trial, patch_start);
   Timeline& timeline = *played->timeline;
   common["first_step"] = timeline.steps().first.number();
   common["last_step"] = timeline.steps().last.number();

@@ -364,6 +364,7 @@ Json to_json(const protocol::Marked& marked) {
           {"last_step", hold.steps().last()},
           {"asked", to_json(hold.asked())},
           {"silent_recorders", marked.silent_recorders},
+          {"ledger_confirmed", !marked.is_unconfirmed},
           {"window", to_json(hold.window())},
           {"shortened", hold.shortened()},
           {"holders", array_of(marked.holders, recorder_json)}};

@@ -76,6 +76,7 @@ protocol::DescribeMark::Reply describe(const Mark& mark) {
     described.set_purpose(hold.purpose);
     *described.mutable_steps() = format::to_steps(hold.steps);
     described.set_bytes(hold.bytes);
+    described.set_saved(hold.saved);
     add_holders(described, hold);
   }
   std::stable_sort(reply.mutable_holds()->begin(), reply.mutable_holds()->end(),

@@ -1,6 +1,7 @@
 #include "rerun/backup/back_up.hpp"
 
 #include <algorithm>
+#include <set>
 #include <unordered_set>
 
 #include "rerun/source/transfer.hpp"
@@ -60,10 +61,8 @@ void copy_objects(Recording& recording, const Hold& hold, ObjectFolder& objects,
   }
 }
 
-// Copies all that it can, and returns why it could not copy the rest.
-std::optional<Error> copy_holds(Recording& recording, BackedUpMark& copy, ObjectFolder& objects,
-                                BackupCounts& counts) {
-  std::optional<Error> trouble;
+void copy_holds(Recording& recording, BackedUpMark& copy, ObjectFolder& objects,
+                BackupCounts& counts, Gaps& gaps) {
   for (Hold& hold : holds_to_move(recording, Extent::kEverything)) {
     // They only save time, and the cluster itself keeps but one copy.
     if (hold.purpose() == Hold::SPLITS) continue;
@@ -72,21 +71,22 @@ std::optional<Error> copy_holds(Recording& recording, BackedUpMark& copy, Object
       copy_objects(recording, hold, objects, counts);
     } catch (const Error& error) {
       if (error.cause() != Cause::kUnavailable || copy.holds.empty()) throw;
-      trouble = error;
+      gaps.add(error.what());
       continue;
     }
     std::erase_if(copy.holds, [&](const Hold& other) { return keep_the_same(hold, other); });
     copy.holds.push_back(std::move(hold));
   }
   std::ranges::stable_sort(copy.holds, {}, &Hold::purpose);
-  return trouble;
 }
 
 void back_up_mark(const Cluster& cluster, const MarkId& mark, BackupFolder& folder,
-                  BackupCounts& counts) {
-  protocol::DescribeMark request;
-  request.set_mark(mark.hex());
-  const auto described = cluster.real.run(cluster.gateways.call(request));
+                  BackupCounts& counts, std::atomic<bool>& awaits_ledger) {
+  Gaps gaps;
+  const auto described =
+      describe_confirmed(cluster, mark, gaps, awaits_ledger ? kTimeToConfirm : os::Duration());
+  awaits_ledger = gaps.empty();  // Or each of many marks would wait for it in vain.
+  if (described.summary().state() == protocol::MarkSummary::RELEASED) gaps.require_none();
   if (described.summary().state() == protocol::MarkSummary::RELEASED) return;
   folder.move_to(Shelf::kMarks, mark);
   const BackedUpMark earlier = earlier_copy(folder.file_of(mark));
@@ -100,52 +100,63 @@ void back_up_mark(const Cluster& cluster, const MarkId& mark, BackupFolder& fold
   };
   const bool was_whole = !earlier.holds.empty() && has_objects(folder, earlier);
   const bool has_every_hold = was_whole && std::ranges::all_of(described.holds(), is_copied);
-  std::optional<Error> trouble;
   if (!has_every_hold) {
-    const auto recording = ClusterRecording::of_mark(cluster, mark.hex());
-    trouble = copy_holds(*recording, copy, folder.objects(), counts);
+    Gaps of_look_up;  // find_holds() tells which of them remain.
+    const auto recording = ClusterRecording::of_mark(cluster, mark.hex(), of_look_up);
+    recording->find_holds(
+        described, [&](const auto& hold) { return was_whole && is_copied(hold); }, gaps);
+    copy_holds(*recording, copy, folder.objects(), counts, gaps);
   }
 
   const auto bytes_of = [](const Fact& edit) { return edit.SerializeAsString(); };
   const bool is_edited = !std::ranges::equal(copy.edits, earlier.edits, {}, bytes_of, bytes_of);
   if (is_edited || !has_every_hold) copy.write(folder.file_of(mark));
-  if (trouble) fail(Cause::kUnavailable, "only part of it is copied: {}", trouble->what());
+  gaps.require_none();
   const bool has_changed = is_edited || !was_whole || copy.holds.size() > earlier.holds.size();
   ++(earlier.holds.empty() ? counts.added : has_changed ? counts.updated : counts.unchanged);
+}
+
+bool is_still_released(const Cluster& cluster, const MarkId& mark) try {
+  return describe_confirmed(cluster, mark).summary().state() == protocol::MarkSummary::RELEASED;
+} catch (const Error& error) {
+  // The cluster that released it is gone, and may have undone that since its last backup.
+  if (error.cause() == Cause::kNotFound) return false;
+  throw;
 }
 
 }  // namespace
 
 void back_up(const std::vector<MarkId>& marks, BackupFolder& folder, MarkJobs& jobs,
              BackupCounts& counts) {
+  std::atomic<bool> awaits_ledger = true;
   jobs.run(marks, [&](const Cluster& cluster, const MarkId& mark) {
-    back_up_mark(cluster, mark, folder, counts);
+    back_up_mark(cluster, mark, folder, counts, awaits_ledger);
   });
 }
 
-uint64_t remove_damaged_objects(BackupFolder& folder) {
-  uint64_t count = 0;
-  for (const ObjectId& id : folder.objects().ids()) {
-    if (folder.objects().find(id)) continue;
-    folder.objects().remove(id);
-    ++count;
-  }
-  return count;
-}
-
-void find_incomplete_marks(BackupFolder& folder, MarkJobs& jobs) {
-  jobs.run(folder.marks(), [&](const Cluster& /*cluster*/, const MarkId& mark) {
-    if (!has_objects(folder, BackedUpMark::read(folder.file_of(mark))))
+void find_incomplete_marks(BackupFolder& folder, Shelf shelf, MarkJobs& jobs) {
+  jobs.run(folder.marks(shelf), [&](const Cluster& /*cluster*/, const MarkId& mark) {
+    if (!has_objects(folder, BackedUpMark::read(folder.file_of(mark, shelf))))
       fail(Cause::kDamaged, "the backup has lost part of it");
   });
 }
 
-uint64_t prune(BackupFolder& folder) {
+uint64_t prune(BackupFolder& folder, MarkJobs& jobs) {
+  std::mutex noting;
+  std::set<MarkId> released;
+  jobs.run(folder.marks(Shelf::kReleased), [&](const Cluster& cluster, const MarkId& mark) {
+    if (!is_still_released(cluster, mark)) return;
+    const std::lock_guard lock(noting);
+    released.insert(mark);
+  });
   std::unordered_set<ObjectId> named;
-  for (const MarkId& mark : folder.marks()) {
-    for (const ObjectId& id : BackedUpMark::read(folder.file_of(mark)).objects()) named.insert(id);
+  for (const Shelf shelf : {Shelf::kMarks, Shelf::kReleased}) {
+    for (const MarkId& mark : folder.marks(shelf)) {
+      if (released.contains(mark)) continue;
+      for (const ObjectId& id : BackedUpMark::read(folder.file_of(mark, shelf)).objects())
+        named.insert(id);
+    }
   }
-  const std::vector<MarkId> released = folder.marks(Shelf::kReleased);
   for (const MarkId& mark : released)
     std::filesystem::remove(folder.file_of(mark, Shelf::kReleased));
   for (const ObjectId& id : folder.objects().ids()) {

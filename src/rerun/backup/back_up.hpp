@@ -15,19 +15,17 @@ struct BackupCounts {
   std::atomic<uint64_t> bytes = 0;  // Of new objects.
 };
 
-// Copies what the marks hold, and their edits. It drops no hold that the backup already has.
+// Copies what the marks hold, and their edits. It drops no hold that the backup already has. A mark
+// has a problem unless its copy has all that the ledger confirms of it.
 void back_up(const std::vector<MarkId>& marks, BackupFolder& folder, MarkJobs& jobs,
              BackupCounts& counts);
 
-// Reads every object and deletes the damaged ones, so that back_up() fetches them again. Returns
-// how many those were.
-uint64_t remove_damaged_objects(BackupFolder& folder);
-
 // Gives `jobs` a problem for each mark whose file is damaged or lacks an object.
-void find_incomplete_marks(BackupFolder& folder, MarkJobs& jobs);
+void find_incomplete_marks(BackupFolder& folder, BackupFolder::Shelf shelf, MarkJobs& jobs);
 
-// Deletes the released marks, and the objects that no other names. Returns how many marks. If some
-// mark's file is damaged, it throws kDamaged and deletes nothing.
-uint64_t prune(BackupFolder& folder);
+// Deletes the marks that were set aside and that the ledger still confirms as released, and the
+// objects that no other names. Returns how many marks. If the file of a mark that stays is damaged,
+// it throws kDamaged and deletes nothing.
+uint64_t prune(BackupFolder& folder, MarkJobs& jobs);
 
 }  // namespace tickrec::rerun

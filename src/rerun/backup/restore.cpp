@@ -23,27 +23,29 @@ struct MarkProgress {
 
 // Empty if the cluster has never had it.
 Described describe(const Cluster& cluster, const MarkId& mark) {
-  protocol::DescribeMark request;
-  request.set_mark(mark.hex());
   try {
-    return cluster.real.run(cluster.gateways.call(request));
+    return describe_confirmed(cluster, mark);
   } catch (const Error& error) {
     if (error.cause() != Cause::kNotFound) throw;
     return {};
   }
 }
 
-// A window with fewer copies may be from a restore that was cut short, and was never acknowledged.
+// Those that it has whole. A window that was never saved may be from a restore that was cut short.
 std::vector<Hold> holds_in(const Cluster& cluster, const Described& described, unsigned copies) {
   if (described.summary().holders().empty()) return {};
-  std::set<Bytes> with_all_copies;
-  for (const protocol::DescribeMark::Hold& hold : described.holds()) {
-    if (std::cmp_greater_equal(hold.holders_size(), copies)) with_all_copies.insert(hold.id());
-  }
-  std::vector<Hold> holds =
-      ClusterRecording::of_mark(cluster, to_hex(described.summary().mark().id()))->holds();
+  Gaps to_restore;
+  const auto recording =
+      ClusterRecording::of_mark(cluster, to_hex(described.summary().mark().id()), to_restore);
+  recording->find_holds(described, [](const auto& /*hold*/) { return false; }, to_restore);
+  std::vector<Hold> holds = recording->holds();
   std::erase_if(holds, [&](const Hold& hold) {
-    return format::is_window(hold.purpose()) && !with_all_copies.contains(hold.id());
+    const bool is_window = format::is_window(hold.purpose());
+    const auto known =
+        std::ranges::find(described.holds(), hold.id(), &protocol::DescribeMark::Hold::id);
+    if (known == described.holds().end()) return is_window;
+    return known->holders().empty() ||
+           (is_window && !known->saved() && std::cmp_less(known->holders_size(), copies));
   });
   return holds;
 }

@@ -18,6 +18,8 @@ constexpr os::Duration kTimeToSendByte = std::chrono::nanoseconds(8);
 constexpr os::Duration kLongestLocalRoundTrip = std::chrono::microseconds(80);
 // New connections carry about this much in their first round trip, and twice as much in each next.
 constexpr uint64_t kBytesInFirstRound = 64 << 10;
+// A holder that has restarted first has to verify the mark's objects.
+constexpr os::Duration kTimeToList = std::chrono::seconds(10);
 // An older recorder answers at once, whatever it is asked to wait for.
 constexpr os::Duration kShortestPoll = std::chrono::milliseconds(20);
 
@@ -75,12 +77,72 @@ os::Task<protocol::ListHolds::Reply> await_shortcut(os::Host& host,
   co_return protocol::ListHolds::Reply();
 }
 
+// From the first of its holders that has it whole.
+os::Task<std::optional<format::Hold>> ask_for_hold(os::Host& host, MarkId mark,
+                                                   protocol::DescribeMark::Hold wanted) {
+  protocol::ListHolds question;
+  question.set_mark(mark.bytes());
+  question.set_even_if_unsure(true);
+  os::Group<os::Address, protocol::ListHolds::Reply> calls(host.loop);
+  for (const protocol::RecorderInfo& holder : wanted.holders()) {
+    calls.add(holder.address(),
+              protocol::call(host, holder.address(), question, kTimeToList, os::Lane::kBulk));
+  }
+  while (auto listed = co_await calls.next()) {
+    if (!listed->outcome) continue;
+    for (const format::Hold& hold : listed->outcome->holds()) {
+      if (hold.id() == wanted.id()) co_return hold;
+    }
+  }
+  co_return std::nullopt;
+}
+
+os::Task<protocol::DescribeMark::Reply> ask_until_confirmed(const Cluster& cluster, MarkId mark,
+                                                            os::Duration patience) {
+  os::Loop& loop = cluster.real.loop();
+  protocol::DescribeMark request;
+  request.set_mark(mark.hex());
+  for (const os::Time deadline = loop.now() + patience;;) {
+    protocol::DescribeMark::Reply reply = co_await cluster.gateways.call(request);
+    if (reply.as_of().confirmed() || loop.now() >= deadline) co_return reply;
+    co_await os::sleep(loop, kDirectoryEvery);
+  }
+}
+
+std::string lack_of_window(StepRange steps) {
+  return fmt::format("no copy of the window of {} is in reach", steps);
+}
+
 }  // namespace
+
+protocol::DescribeMark::Reply describe_confirmed(const Cluster& cluster, const MarkId& mark) {
+  Gaps gaps;
+  protocol::DescribeMark::Reply described = describe_confirmed(cluster, mark, gaps);
+  gaps.require_none();
+  return described;
+}
+
+protocol::DescribeMark::Reply describe_confirmed(const Cluster& cluster, const MarkId& mark,
+                                                 Gaps& gaps, os::Duration patience) {
+  auto described = cluster.real.run(ask_until_confirmed(cluster, mark, patience));
+  if (!described.as_of().confirmed())
+    gaps.add("the ledger did not answer, so the mark may have newer edits or a wider window");
+  return described;
+}
 
 std::unique_ptr<ClusterRecording> ClusterRecording::of_mark(const Cluster& cluster,
                                                             const std::string& mark) {
+  Gaps gaps;
+  auto recording = of_mark(cluster, mark, gaps);
+  gaps.require_none();
+  return recording;
+}
+
+std::unique_ptr<ClusterRecording> ClusterRecording::of_mark(const Cluster& cluster,
+                                                            const std::string& mark, Gaps& gaps) {
   auto recording = std::make_unique<ClusterRecording>(cluster);
   recording->locate_mark(mark);
+  for (const std::string& clause : recording->window_gaps_.clauses()) gaps.add(clause);
   return recording;
 }
 
@@ -107,6 +169,13 @@ void ClusterRecording::take_located(protocol::LocateMark::Reply reply) {
   silent_recorders_ = reply.unheard();
   is_unconfirmed_ = !reply.confirmed();
   if (!holds().empty() && std::ssize(holds()) >= reply.holds_size()) return;
+  window_gaps_ = {};
+  for (const format::Steps& steps : reply.missing_windows())
+    window_gaps_.add(lack_of_window(format::to_range(steps)));
+  if (window_gaps_.empty() && reply.unheard() > 0) {
+    window_gaps_.add(fmt::format("{} of the recorders cannot be heard, and may have a wider window",
+                                 reply.unheard()));
+  }
   choose_mark({reply.holds().begin(), reply.holds().end()}, {});
   add_holders(reply.holders());
   if (!reply.holders().empty()) holder_of_splits_ = reply.holders(0).address();
@@ -114,10 +183,50 @@ void ClusterRecording::take_located(protocol::LocateMark::Reply reply) {
 }
 
 std::vector<format::Fact> ClusterRecording::facts() const {
-  protocol::DescribeMark request;
-  request.set_mark(to_hex(mark()->id()));
-  const auto reply = cluster_.real.run(cluster_.gateways.call(request));
-  return {reply.edits().begin(), reply.edits().end()};
+  const auto described = describe_confirmed(cluster_, MarkId(mark()->id()));
+  return {described.edits().begin(), described.edits().end()};
+}
+
+std::vector<format::Fact> ClusterRecording::gather(Gaps& gaps, bool only_windows) {
+  const auto described = describe_confirmed(cluster_, MarkId(mark()->id()), gaps);
+  const auto is_spare = [&](const protocol::DescribeMark::Hold& hold) {
+    return only_windows && !format::is_window(hold.purpose());
+  };
+  find_holds(described, is_spare, gaps);
+  return {described.edits().begin(), described.edits().end()};
+}
+
+void ClusterRecording::find_holds(
+    const protocol::DescribeMark::Reply& described,
+    const std::function<bool(const protocol::DescribeMark::Hold&)>& is_spare, Gaps& gaps) {
+  const auto is_accounted_for = [&](const protocol::DescribeMark::Hold& hold) {
+    return only_saves_time(hold.purpose()) || is_spare(hold) || has_or_finds(hold);
+  };
+  if (std::ranges::all_of(described.holds(), is_accounted_for)) return;
+  // It may have been moved or withdrawn since.
+  const auto again = describe_confirmed(cluster_, MarkId(mark()->id()), gaps, {});
+  for (const protocol::DescribeMark::Hold& hold : again.holds()) {
+    if (is_accounted_for(hold)) continue;
+    const StepRange steps = format::to_range(hold.steps());
+    gaps.add(
+        format::is_window(hold.purpose())
+            ? lack_of_window(steps)
+            : fmt::format("no copy of what is held beside the window, of {}, is in reach", steps));
+  }
+}
+
+bool ClusterRecording::has_or_finds(const protocol::DescribeMark::Hold& wanted) {
+  add_holders(wanted.holders());
+  const auto will_do = [&](const format::Hold& hold) {
+    const StepRange steps = format::to_range(hold.steps());
+    return hold.id() == wanted.id() ||
+           (format::is_window(hold.purpose()) && format::is_window(wanted.purpose()) &&
+            steps.spanning(format::to_range(wanted.steps())) == steps);
+  };
+  if (std::ranges::any_of(holds(), will_do)) return true;
+  auto found = cluster_.real.run(ask_for_hold(cluster_.real.host(), MarkId(mark()->id()), wanted));
+  if (found) add_hold(*found);
+  return found.has_value();
 }
 
 // The directory is asked only now and then, in case the shortcut went to other recorders.
@@ -208,7 +317,12 @@ Recording::Found ClusterRecording::locate(const std::string& session, StepRange 
   request.set_session(session);
   *request.mutable_steps() = format::to_steps(steps);
   request.set_every_piece(wants_every_piece_);
-  const auto reply = cluster_.real.run(cluster_.directory.locate(request));
+  auto reply = cluster_.real.run(cluster_.directory.locate(request));
+  // Only a gateway knows which of the silent recorders have the session.
+  if (wants_every_piece_ && reply.silent_holders() > 0) {
+    auto known = cluster_.real.run(os::attempt(cluster_.gateways.call(request, kTimeToConfirm)));
+    if (known && known->silent_holders() == 0) reply = std::move(*known);
+  }
   silent_recorders_ = std::max(silent_recorders_, reply.silent_holders());
   if (session_.id().empty()) session_ = reply.session();
   log_account_ = reply.log();
@@ -224,6 +338,8 @@ Recording::Found ClusterRecording::look_for(StepRange steps) {
   } catch (const Error& error) {
     // What the mark's holds name may still be enough.
     if (error.cause() == Cause::kDenied) throw;
+    if (wants_every_piece_ && error.cause() == Cause::kUnavailable)
+      silent_recorders_ = std::max(silent_recorders_, 1U);
     return {.is_all = error.cause() != Cause::kUnavailable};
   }
 }

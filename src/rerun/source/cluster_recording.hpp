@@ -17,11 +17,23 @@ struct Cluster {
   std::optional<ObjectCache> cache;
 };
 
+// Longer than an election.
+constexpr os::Duration kTimeToConfirm = std::chrono::seconds(4);
+
+// A mark's holds and edits, as the ledger confirms them. It asks until `patience` has passed.
+protocol::DescribeMark::Reply describe_confirmed(const Cluster& cluster, const MarkId& mark);
+protocol::DescribeMark::Reply describe_confirmed(const Cluster& cluster, const MarkId& mark,
+                                                 Gaps& gaps,
+                                                 os::Duration patience = kTimeToConfirm);
+
 // The directory says where the recording is, and its bytes come straight from there.
 class ClusterRecording : public Recording {
  public:
-  // Ids are hex, whole or a prefix that only one has. Both throw kNotFound.
+  // Ids are hex, whole or a prefix that only one has. All three throw kNotFound. The first
+  // throws kUnavailable if part of the mark's window is out of reach, or may be.
   static std::unique_ptr<ClusterRecording> of_mark(const Cluster& cluster, const std::string& mark);
+  static std::unique_ptr<ClusterRecording> of_mark(const Cluster& cluster, const std::string& mark,
+                                                   Gaps& gaps);
   static std::unique_ptr<ClusterRecording> of_session(const Cluster& cluster,
                                                       const std::string& session, StepRange steps);
   // As of_mark(), from another's located(), with no call.
@@ -37,8 +49,14 @@ class ClusterRecording : public Recording {
   os::Duration time_to_fetch(const std::vector<protocol::Wanted>& wanted) const override;
   os::Duration round_trip() const override;
   void await_late_shortcut(os::Duration patience) override;
-  // Only gateways know a mark's edits, so this throws kUnavailable if none answers.
+  // Throws kUnavailable unless a gateway answers, and the ledger confirms them.
   std::vector<format::Fact> facts() const override;
+  std::vector<format::Fact> gather(Gaps& gaps, bool only_windows) override;
+  // Takes in the holds of `described` that the look-up missed, but for those that `is_spare`.
+  void find_holds(const protocol::DescribeMark::Reply& described,
+                  const std::function<bool(const protocol::DescribeMark::Hold&)>& is_spare,
+                  Gaps& gaps);
+  Gaps window_gaps() const override { return window_gaps_; }
   void want_every_piece() override;
   unsigned silent_recorders() const override { return silent_recorders_; }
   bool is_unconfirmed() const override { return is_unconfirmed_; }
@@ -46,6 +64,7 @@ class ClusterRecording : public Recording {
  private:
   void locate_mark(const std::string& mark);
   void take_located(protocol::LocateMark::Reply reply);
+  bool has_or_finds(const protocol::DescribeMark::Hold& wanted);
   Found look_for(StepRange steps) override;
   std::optional<format::Hold> look_for_splits(os::Duration patience) override;
   void name_holder_of_splits(std::vector<protocol::Wanted>& wanted) const;
@@ -59,6 +78,7 @@ class ClusterRecording : public Recording {
   bool wants_every_piece_ = false;
   unsigned silent_recorders_ = 0;
   bool is_unconfirmed_ = false;
+  Gaps window_gaps_;
   std::optional<protocol::Fetcher> fetcher_;            // Kept, since it learns which of them lag.
   std::optional<std::pair<StepRange, Found>> located_;  // By of_session(), so as not to ask twice.
 };

@@ -17,9 +17,24 @@ fs::path ObjectFolder::path_of(const ObjectId& id) const {
   return folder_ / name.substr(0, 2) / name;
 }
 
+size_t ObjectFolder::check() {
+  const auto is_whole = [&](const ObjectId& id) {
+    try {
+      return find(id).has_value();
+    } catch (const std::runtime_error&) {
+      return false;
+    }
+  };
+  const std::lock_guard lock(naming_);
+  for (const ObjectId& id : ids()) {
+    if (!is_whole(id)) damaged_.insert(id);
+  }
+  return damaged_.size();
+}
+
 bool ObjectFolder::has(const ObjectId& id) const {
   const std::lock_guard lock(naming_);
-  return fs::exists(path_of(id));
+  return !damaged_.contains(id) && fs::exists(path_of(id));
 }
 
 std::optional<format::Object> ObjectFolder::find(const ObjectId& id) const {
@@ -70,6 +85,7 @@ void ObjectFolder::add(const std::vector<format::Object>& objects) {
     const fs::path path = path_of(objects[place].id());
     if (fs::create_directory(path.parent_path())) new_name_in[folder_] = path.parent_path();
     fs::rename(drafts[place].first, path);
+    damaged_.erase(objects[place].id());
     new_name_in[path.parent_path()] = path;
   }
   for (const auto& [folder, name] : new_name_in) sync_name(name);

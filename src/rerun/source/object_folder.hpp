@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <mutex>
 #include <optional>
+#include <unordered_set>
 #include <vector>
 
 #include "format/object.hpp"
@@ -24,7 +25,10 @@ class ObjectFolder {
  public:
   explicit ObjectFolder(const std::filesystem::path& backup) : folder_(backup / "objects") {}
 
-  // If so, it was whole when it was written, and survives a power loss.
+  // Reads every object, and returns how many are damaged or cannot be read. They stay until add()
+  // replaces them, since the trouble may pass.
+  size_t check();
+  // If so, it was whole when it was written and checked, and survives a power loss.
   bool has(const ObjectId& id) const;
   // Nothing if it is absent or damaged.
   std::optional<format::Object> find(const ObjectId& id) const;
@@ -40,6 +44,7 @@ class ObjectFolder {
 
   const std::filesystem::path folder_;
   mutable std::mutex naming_;  // Held from a file's rename until that is synced.
+  std::unordered_set<ObjectId> damaged_;
 };
 
 }  // namespace tickrec::rerun

@@ -7,6 +7,7 @@
 #include "base/step_set.hpp"
 #include "format/window.hpp"
 #include "protocol/fetcher.hpp"
+#include "rerun/source/gaps.hpp"
 
 namespace tickrec::rerun {
 
@@ -19,6 +20,11 @@ constexpr uint32_t kUsualStepUs = 2000;
 inline uint64_t shown_reach_steps(const format::SessionInfo& session) {
   constexpr uint64_t kSeconds = 10;
   return kSeconds * session.steps_per_second();
+}
+
+// A mark opens the same steps without such a hold.
+inline bool only_saves_time(format::Hold::Purpose purpose) {
+  return purpose == format::Hold::SPLITS || purpose == format::Hold::SHORTCUT;
 }
 
 // The steps that a user asked for.
@@ -38,6 +44,13 @@ class Recording {
   const format::MarkInfo* mark() const { return holds_.empty() ? nullptr : &holds_[0].mark(); }
   const std::vector<format::Hold>& holds() const { return holds_; }
   virtual std::vector<format::Fact> facts() const { return facts_; }
+  // For whoever copies the mark: takes in every hold that it is known to have, however slow their
+  // holders are, and returns facts(). With `only_windows`, no other hold can be a gap.
+  virtual std::vector<format::Fact> gather(Gaps& /*gaps*/, bool /*only_windows*/) {
+    return facts();
+  }
+  // Why window() may be less than all that the mark was promised.
+  virtual Gaps window_gaps() const { return {}; }
 
   // Whether someone has chosen to leave the session's first steps out of it.
   virtual bool is_an_excerpt() const;

@@ -72,9 +72,12 @@ format::WindowPlan plan_from_start(Recording& recording) {
 }
 
 // Returns whether the archive then has it all.
-bool add_start(format::ArchiveWriter& archive, Recording& recording) {
+bool add_start(format::ArchiveWriter& archive, Recording& recording, Gaps& gaps) {
   const format::WindowPlan plan = plan_from_start(recording);
-  return plan.whole() && add_pieces(archive, recording, unheld(recording, plan.pieces())) == 0;
+  if (!plan.whole()) return false;
+  if (add_pieces(archive, recording, unheld(recording, plan.pieces())) == 0) return true;
+  gaps.add("part of the log from the session's start is out of reach");
+  return false;
 }
 
 void add_holds(format::ArchiveWriter& archive, Recording& recording,
@@ -171,18 +174,27 @@ std::map<std::string, std::string> latest_values(std::vector<format::Fact> edits
 }
 
 Exported export_mark(Recording& recording, Extent extent, const std::filesystem::path& path) {
+  Exported exported;
+  const std::vector<format::Fact> facts =
+      recording.gather(exported.gaps, extent == Extent::kWindow);
   const std::vector<Hold> holds = holds_to_move(recording, extent);
   OutputFile file(path, 0600);
   format::ArchiveWriter archive([&](uint64_t /*offset*/, BytesView bytes) { file.write(bytes); },
                                 format::ArchiveKind::kExport, recording.session());
   add_holds(archive, recording, holds);
-  Exported exported;
   if (extent == Extent::kEverything) {
     recording.want_every_piece();
     exported.missing_uploads = add_pieces(archive, recording, unheld_uploads(recording));
-    exported.has_start = add_start(archive, recording);
+    exported.has_start = add_start(archive, recording, exported.gaps);
+    if (const uint64_t count = exported.missing_uploads; count > 0)
+      exported.gaps.add(fmt::format("{} of the clients' uploads are out of reach", count));
+    if (const unsigned count = recording.silent_recorders(); count > 0) {
+      exported.gaps.add(fmt::format(
+          "{} of the recorders cannot be heard, and may have the only copy of {}", count,
+          exported.has_start ? "a client's upload" : "a client's upload or the session's start"));
+    }
   }
-  for (const format::Fact& fact : recording.facts()) archive.add(fact);
+  for (const format::Fact& fact : facts) archive.add(fact);
   archive.finish();
   file.finish();
   exported.bytes = archive.size();

@@ -19,9 +19,11 @@ struct Exported {
   uint64_t bytes = 0;
   bool has_start = false;        // Of kEverything: it plays from the session's first step.
   uint64_t missing_uploads = 0;  // Screenshots and frames that are listed, but were out of reach.
+  Gaps gaps;                     // Those too.
 };
-// Writes the recording's mark to `path`, which appears only once it is whole. kEverything is also
-// what no hold has, as far as it is still kept: all that the mark shows, and the session's start.
+// Writes the recording's mark to `path`, which appears only once it is finished. kEverything is
+// also what no hold has, as far as it is still kept: all that the mark shows, and the session's
+// start.
 Exported export_mark(Recording& recording, Extent extent, const std::filesystem::path& path);
 
 struct Imported {

@@ -208,6 +208,60 @@ def test_runs_that_are_killed_carry_on_beside_a_live_room(make_small, folder):
     assert all(reruns(new, mark) for mark in marks)
 
 
+def test_a_filter_stops_no_mark_of_the_backup_from_being_kept_up_to_date(make_small, folder):
+    old, new = make_small(), make_small()
+    undone, fixed = record(old, 100, 200)
+    old.tickrec("edit", undone, fixed, "--status=open", "--yes")
+    back_up(old, folder, "--status=open")
+    old.tickrec("edit", undone, fixed, "--status=fixed", "--yes")
+    old.tickrec("release", undone)
+    assert back_up(old, folder, "--status=open")["released"] == 1
+    old.tickrec("release", "--undo", undone)
+    back_up(old, folder, "--status=open")
+    assert counts(recover(new, folder)) == {"restored": 2}
+    assert [each["facts"] for each in listed(new).values()] == [{"status": "fixed"}] * 2
+
+
+def test_only_the_cluster_that_released_a_mark_prunes_it(make_small, folder):
+    old, new = make_small(), make_small()
+    mark, = record(old, 100)
+    back_up(old, folder)
+    old.tickrec("release", mark)
+    back_up(old, folder)
+    assert back_up(new, folder, "--prune")["pruned"] == 0
+    assert reruns(new, folder / f"released/{mark}.tickrec")
+    old.tickrec("release", mark, "--now", "--yes")
+    assert back_up(old, folder, "--prune")["pruned"] == 1 and not objects_in(folder)
+
+
+def test_every_run_mends_or_names_damage_on_both_shelves(make_small, folder):
+    cluster = make_small()
+    mark, = record(cluster, 100)
+    back_up(cluster, folder)
+    largest = max(objects_in(folder), key=lambda path: path.stat().st_size)
+    whole = largest.read_bytes()
+    for damaged in b"", whole[:-1] + bytes([whole[-1] ^ 1]):
+        largest.write_bytes(damaged)
+        back_up(cluster, folder)
+        assert largest.read_bytes() == whole
+    cluster.tickrec("release", mark)
+    back_up(cluster, folder)
+    largest.write_bytes(b"")
+    for flags in [], ["--verify"], ["--verify"]:
+        report = back_up(cluster, folder, *flags, code=REFUSED)
+        assert [each["mark"] for each in report["problems"]] == [mark]
+
+
+def test_a_mark_that_is_short_of_a_copy_is_not_restored_again(make_cluster, folder):
+    cluster = make_cluster(recorders=5, gateways=1)
+    mark, = record(cluster, 100)
+    back_up(cluster, folder)
+    cluster.servers[cluster.json("show", mark)["holders"][0]["machine"]].kill()
+    wait_until(lambda: not all(each["up"] for each in cluster.json("status", code=None)["recorders"]
+                               ), "the gateway misses it")
+    assert counts(recover(cluster, folder)) == {"present": 1}
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md describes it")
 def test_a_recorder_that_is_down_stops_no_recovery(make_cluster, make_small, folder):
     old, new = make_small(), make_cluster(recorders=6, gateways=1)

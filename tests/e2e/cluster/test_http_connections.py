@@ -15,7 +15,9 @@ from workshop import Workshop
 MOST_CONNECTIONS = 2000
 
 
-def test_idle_connections_give_way_to_a_new_one(make_cluster):
+@pytest.mark.parametrize("said", [
+    b"", b"GET /health HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n"])
+def test_idle_connections_give_way_to_a_new_one(make_cluster, said):
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     if most_files < 2 * MOST_CONNECTIONS:
         pytest.skip("too few files may be open")
@@ -23,11 +25,14 @@ def test_idle_connections_give_way_to_a_new_one(make_cluster):
     cluster = make_cluster(recorders=3, gateways=1)
     address = endpoint(cluster.gateways[0].http)
     with contextlib.ExitStack() as sockets:
-        idle = [sockets.enter_context(socket.create_connection(address))
-                for _ in range(MOST_CONNECTIONS + 10)]
-        assert Client(cluster).send("GET", "/health").status == 200
+        idle = []
+        for _ in range(MOST_CONNECTIONS + 10):
+            idle.append(sockets.enter_context(socket.create_connection(address)))
+            idle[-1].sendall(said)
+        Client(cluster).json("GET", "marks")
         # Had it waited for them to time out, this one would be gone with the first.
-        idle[100].sendall(b"GET /health HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        idle[100].sendall(b"0\r\n\r\n" if said else
+                          b"GET /health HTTP/1.1\r\nHost: localhost\r\n\r\n")
         assert idle[100].recv(12) == b"HTTP/1.1 200"
         assert idle[0].recv(1) == b""
 

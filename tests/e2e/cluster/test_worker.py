@@ -76,7 +76,7 @@ def test_steps_that_were_played_need_no_holder_until_the_mark_is_released(make_c
     seen = api.json("GET", view)
     for recorder in cluster.recorders:
         recorder.signal(signal.SIGSTOP)
-    assert api.json("GET", view) == seen
+    assert api.json("GET", view) == {**seen, "ledger_confirmed": False}
     for recorder in cluster.recorders:
         recorder.signal(signal.SIGCONT)
     cluster.wait_for_ledger()

@@ -49,6 +49,18 @@ def test_a_detached_cluster_needs_no_settings_and_keeps_its_marks(tickrec, tmp_p
     assert "Identical" in tickrec("rerun", mark).stdout
 
 
+def test_a_users_own_settings_outrank_those_of_up(tickrec, tmp_path):
+    own, port = tmp_path / ".config/tickrec/tickrec.toml", free_ports()
+    own.parent.mkdir(parents=True)
+    own.write_text('cache = "/nowhere"\n')
+    assert "To use it" not in tickrec("up", "--detach", "--port", port).stdout
+    tickrec("marks")
+    tickrec("down")
+    own.write_text('gateways = ["studio:no-port"]\n')
+    assert "export TICKREC_CONFIG" in tickrec("up", "--detach").stdout
+    assert str(own) in tickrec("marks", code=COULD_NOT_RUN).stderr
+
+
 def test_a_restarted_cluster_keeps_its_size_and_settings(tickrec, tmp_path):
     up = ["up", "--detach", "--port", free_ports()]
     assert "--copies 2" in tickrec(*up, "--size", 2, code=COULD_NOT_RUN).stderr
