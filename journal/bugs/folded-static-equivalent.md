@@ -9,6 +9,7 @@ Kind: verdict. State: fixed.
 
 **Fix.** `BuildPair::folded_globals` has those that the other build defines with no memory. One that has been written is a doubt. The first try missed a static
 that only the patch keeps, because the quick comparison of words looked only at paired globals.
+The second took an inlined function's plain local for a folded static, since only its copies have a place.
 
 **Cost.** The verdict is `inconclusive`, since debug information does not say whether the static was never written or never read.
 

@@ -8,6 +8,10 @@ Kind: verdict. State: fixed.
 **Cause.** Lua takes every number for true.
 
 **Fix.** A 0 that is tested is an error, which names `~= 0` and `~= nil`.
+`lua_conditions.cpp` puts that test round each operand of `if`, `while`, `until`, `not` and `and` too.
+
+The first try refused every 0 there. Ten checks in `bench/` rightly say `if value then` or `if was and gold < was`, and would have broken.
+So a variable that the check calculates with follows Lua's rule. Eleven tests began with `w.goal and` of an enum that is 0, and now say `w.goal ~= nil and`.
 
 **Cost.** A check that meant "is it there" of a number that can be 0 must now say `~= nil`.
 

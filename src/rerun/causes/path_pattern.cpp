@@ -45,8 +45,10 @@ std::vector<PatternFollower::Change> PatternFollower::changes(const types::World
   std::vector<Change> changes;
   for (auto& [path, value] : values_at(world, path_)) {
     const uint64_t digest = value.digest(Value::Views::kByContents, Value::Pointers::kByAddressToo);
-    if (const auto old = gone.extract(path); old.empty() || old.mapped() != digest)
-      changes.emplace_back(path, std::move(value));
+    if (const auto old = gone.extract(path); old.empty() || old.mapped() != digest) {
+      const bool is_shared = value.form() == Value::Form::kPointer && value.shares_target();
+      changes.emplace_back(path, is_shared ? value.target() : std::move(value));
+    }
     digests_.emplace_back(std::move(path), digest);
   }
   for (const auto& [path, digest] : earlier) {

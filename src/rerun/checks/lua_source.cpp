@@ -5,6 +5,7 @@
 #include <array>
 #include <vector>
 
+#include "rerun/checks/lua_conditions.hpp"
 #include "rerun/checks/lua_equality.hpp"
 #include "rerun/checks/lua_own_tables.hpp"
 #include "rerun/checks/lua_unsigned.hpp"
@@ -13,7 +14,8 @@
 namespace tickrec::rerun {
 namespace {
 
-constexpr std::array kHelpers = {kKeyFunction, kEqualsMark, kDiffersMark, kLiteralFunction};
+constexpr std::array kHelpers = {kKeyFunction,     kEqualsMark,        kDiffersMark,
+                                 kLiteralFunction, kConditionFunction, kConditionMark};
 
 // Whether a table after that token, in a source that compiles, is a call's argument: `f{...}`.
 bool ends_a_callee(std::string_view token) {
@@ -23,7 +25,9 @@ bool ends_a_callee(std::string_view token) {
 
 }  // namespace
 
-std::string adapted_source(std::string_view source) {
+std::string adapted_source(std::string_view written) {
+  const std::string guarded = with_guarded_conditions(written);
+  const std::string_view source = guarded;
   // As locals, so that they are found whatever the check makes of `_ENV`.
   std::string adapted = fmt::format("local {0} = {0};", fmt::join(kHelpers, ","));
   std::string_view previous = source.substr(0, 0);

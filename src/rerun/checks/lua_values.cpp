@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "rerun/checks/identity.hpp"
+#include "rerun/checks/lua_conditions.hpp"
 #include "rerun/checks/lua_durations.hpp"
 #include "rerun/checks/lua_enums.hpp"
 #include "rerun/checks/lua_equality.hpp"
@@ -689,6 +690,7 @@ void open_world_library(lua_State* lua) {
   open_handles(lua);
   open_own_tables(lua);
   open_steps(lua);
+  open_conditions(lua);
   lua_register(lua, kKeyFunction, guarded<as_key>);
   lua_getglobal(lua, "pairs");
   lua_pushcclosure(lua, guarded<each>, 1);
@@ -731,14 +733,7 @@ bool is_true(lua_State* lua, int condition) {
          "this points to a bool that is false; write `== true` for that, or `~= nil` for the "
          "pointer");
   }
-  const EnumValue* const named = enum_at(lua, condition);
-  if (named != nullptr
-          ? named->number == 0
-          : lua_type(lua, condition) == LUA_TNUMBER && lua_tonumber(lua, condition) == 0) {
-    fail(Cause::kInvalid,
-         "this condition is 0, which C takes for false and Lua for true; write `~= 0`, or `~= nil` "
-         "to ask whether it is there");
-  }
+  refuse_zero(lua, condition);
   return lua_toboolean(lua, condition) != 0;
 }
 

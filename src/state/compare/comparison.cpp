@@ -100,6 +100,12 @@ class WorldComparer {
       return fmt::format("{} is {} in the original and {} in the patch", one->path,
                          one->texts[kOriginal], one->texts[kPatched]);
     }
+    const auto unpaired = for_both([&](Side side) { return lua_.unpaired_variables(side); });
+    if (!unpaired[kOriginal].empty() && !unpaired[kPatched].empty()) {
+      return fmt::format(
+          "a script's {} is only in the original, and may have become the patch's {}",
+          unpaired[kOriginal].front(), unpaired[kPatched].front());
+    }
     return find_unlike_setting(walk_, lua_.states());
   }
 
@@ -112,6 +118,8 @@ class WorldComparer {
       for (const std::string& global : lone_globals(side))
         phrases.push_back(only_in(side, "the global " + global));
     }
+    for (const std::string& name : lua_.unpaired_variables(kOriginal))
+      phrases.push_back(only_in(kOriginal, "a script's local " + name));
     for (const std::string& path : ignored_.all())
       phrases.push_back(printable(path) + " (ignored)");
     return phrases;
@@ -187,6 +195,7 @@ class WorldComparer {
           break;
         case Part::Form::kLua:
         case Part::Form::kLuaNamesakes:
+        case Part::Form::kLuaLeftovers:
         case Part::Form::kUpvalue:
           lua_.compare(part);
           break;

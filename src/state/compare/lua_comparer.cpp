@@ -20,6 +20,7 @@ constexpr size_t kMostDefinitions = 1000;
 constexpr uint64_t kIdentityBytes = 8;
 // Lua's own library puts it in the registry when it first builds a long text.
 constexpr std::string_view kBufferMetatable = "_UBOX*";
+constexpr const char* kMayBeAVersion = "it is another function, or another version of the same";
 
 }  // namespace
 
@@ -50,6 +51,7 @@ bool LuaComparer::is_luas_own(uint64_t payload) {
 
 void LuaComparer::compare(const Part& part) {
   if (part.form == Part::Form::kUpvalue) return compare_sharing(part);
+  if (part.form == Part::Form::kLuaLeftovers) return compare_leftovers();
   if (part.form == Part::Form::kLuaNamesakes)
     return compare_namesakes(
         for_both([&](Side side) { return Value{Sort::kTable, part.at[side]}; }));
@@ -106,8 +108,11 @@ void LuaComparer::compare_thread(Both<Value> threads) {
       for_both([&](Side side) { return readers_[side].globals(threads[side].bits); });
   globals_.insert(globals[kOriginal].bits);
   compare_slot({}, globals);
-  if (unwatched_.is_main(threads[kOriginal].bits))
-    states_.insert({threads[kOriginal].bits, threads[kPatched].bits});
+  if (unwatched_.is_main(threads[kOriginal].bits)) {
+    const Both<uint64_t> state{threads[kOriginal].bits, threads[kPatched].bits};
+    states_.insert(state);
+    walk_.leads_to({.form = Part::Form::kLuaLeftovers, .at = state}, Walk::Stage::kBytes);
+  }
   const auto is_dead = for_both([&](Side side) { return readers_[side].is_dead(threads[side]); });
   if (is_dead[kOriginal] == is_dead[kPatched]) {
     compare_frames(for_both([&](Side side) { return readers_[side].frames(threads[side]); }));
@@ -175,13 +180,19 @@ void LuaComparer::compare_frames(const Both<std::vector<lua::Frame>>& frames) {
   }
 }
 
+scripts::Function LuaComparer::code_of(Side side, Value function) const {
+  return scripts::read_function(
+      [&](uint64_t address, uint64_t size) { return walk_.worlds[side].bytes(address, size); },
+      readers_[side].prototype(function));
+}
+
+const scripts::Edits& LuaComparer::edits() {
+  if (!edits_) edits_.emplace(walk_.builds.program(kOriginal), walk_.builds.program(kPatched));
+  return *edits_;
+}
+
 bool LuaComparer::waits_alike(const lua::Frame& original, const lua::Frame& patched) const {
   if (patched.function.sort != Sort::kFunction) return false;
-  const auto code_of = [&](Side side, Value function) {
-    return scripts::read_function(
-        [&](uint64_t address, uint64_t size) { return walk_.worlds[side].bytes(address, size); },
-        readers_[side].prototype(function));
-  };
   return scripts::is_same_call(code_of(kOriginal, original.function), original.position,
                                code_of(kPatched, patched.function), patched.position);
 }
@@ -255,7 +266,7 @@ void LuaComparer::for_each_key(Both<Value> tables, const Visit& visit) {
 
 void LuaComparer::compare_table(Both<Value> tables) {
   bool has_namesakes = false;
-  Both<std::vector<lua::Variable>> lone_functions;
+  Both<std::vector<Loose>> lone_functions;
   for_each_key(tables, [&](uint64_t print, Both<std::span<const KeyedEntry>> entries) {
     if (are_namesakes(entries)) {
       has_namesakes = true;
@@ -263,7 +274,7 @@ void LuaComparer::compare_table(Both<Value> tables) {
     }
     for (const Side side : kSides) {
       if (entries[1 - side].empty() && entries[side].front().entry.value.sort == Sort::kFunction)
-        lone_functions[side].push_back({"", entries[side].front().entry.value});
+        lone_functions[side].push_back({{"", entries[side].front().entry.value}});
     }
     compare_entry(tables, print, for_both([&](Side side) {
                     return entries[side].empty() ? lua::Entry() : entries[side].front().entry;
@@ -341,14 +352,21 @@ void LuaComparer::compare_code(Both<Value> functions) {
     versions_.insert(hashes);
     return walk_.is_redefined(texts);
   }
-  if (versions_.contains(hashes)) return;
+  if (versions_.contains(hashes) || later_versions_.contains(hashes)) return;
+  const auto code = for_both([&](Side side) { return code_of(side, functions[side]); });
+  if (edits().are_versions(code[kOriginal], code[kPatched])) {
+    later_versions_.insert(hashes);
+    return;
+  }
+  if (versions_.empty() && edits().removes(code[kOriginal]) && edits().adds(code[kPatched]))
+    return walk_.is_unsettled(kMayBeAVersion, texts);
   if (versions_.empty() || scripts_[kOriginal].contains(hashes[kPatched]))
     return walk_.differs(functions[kOriginal].bits, texts);
   const auto is_another = [&](const Both<uint64_t>& pair) {
     return pair[kOriginal] == hashes[kOriginal] || pair[kPatched] == hashes[kPatched];
   };
   if (scripts_[kPatched].contains(hashes[kOriginal]) || std::ranges::any_of(versions_, is_another))
-    walk_.is_unsettled("it is another function, or another version of the same", texts);
+    walk_.is_unsettled(kMayBeAVersion, texts);
 }
 
 // Two functions with the same code, such as the empty states of a machine, are still two.
@@ -381,9 +399,7 @@ void LuaComparer::compare_function(Both<Value> functions) {
                      }));
   }
   compare_variables(for_both([&](Side side) { return readers_[side].upvalues(functions[side]); }),
-                    functions[kOriginal].sort == Sort::kFunction
-                        ? &upvalues_assigned_by(functions[kOriginal])
-                        : nullptr);
+                    functions);
 }
 
 const std::set<std::string>& LuaComparer::upvalues_assigned_by(Value original) {
@@ -445,8 +461,11 @@ void LuaComparer::compare_userdata(Both<Value> userdata) {
 }
 
 void LuaComparer::compare_variables(const Both<std::vector<lua::Variable>>& variables,
-                                    const std::set<std::string>* assigned) {
-  Both<std::vector<lua::Variable>> lone;
+                                    Both<Value> functions) {
+  const std::set<std::string>* const assigned = functions[kOriginal].sort == Sort::kFunction
+                                                    ? &upvalues_assigned_by(functions[kOriginal])
+                                                    : nullptr;
+  Both<std::vector<Loose>> lone;
   std::vector<bool> is_paired(variables[kPatched].size());
   for (auto original = variables[kOriginal].begin(); original != variables[kOriginal].end();
        ++original) {
@@ -458,10 +477,11 @@ void LuaComparer::compare_variables(const Both<std::vector<lua::Variable>>& vari
     if (walk_.is_first && assigned != nullptr && assigned->contains(original->name))
       assigned_cells_.insert(original->cell);
     if (patched == variables[kPatched].end()) {
-      lone[kOriginal].push_back(*original);
+      lone[kOriginal].push_back({*original, functions[kOriginal]});
       continue;
     }
     is_paired[patched - variables[kPatched].begin()] = true;
+    note_pair({original->cell, patched->cell});
     const Walk::Within within(walk_, PathPart{original->name});
     compare_slot({.cell = original->cell}, {original->value, patched->value});
     if (assigned == nullptr || walk_.is_ignored()) continue;
@@ -471,64 +491,113 @@ void LuaComparer::compare_variables(const Both<std::vector<lua::Variable>>& vari
                    Walk::Stage::kBytes);
   }
   for (size_t i = 0; i < is_paired.size(); ++i) {
-    if (!is_paired[i]) lone[kPatched].push_back(variables[kPatched][i]);
+    if (!is_paired[i]) lone[kPatched].push_back({variables[kPatched][i], functions[kPatched]});
   }
   if (lone[kOriginal].empty() && lone[kPatched].empty()) return;
   // It may also have moved into a function that both versions call, or out of one.
   for (const Side side : kSides) {
-    std::ranges::copy_if(
-        variables[side], std::back_inserter(lone[side]),
-        [](const lua::Variable& one) { return one.value.sort == Sort::kFunction; });
+    for (const lua::Variable& one : variables[side]) {
+      if (one.value.sort == Sort::kFunction) lone[side].push_back({one});
+    }
   }
   compare_moved(lone);
 }
 
-// A function that is renamed, added or removed leads to variables that both worlds have. After a
-// swap each is in its old cell. Otherwise its name is a hint, or else its sort, if it can be
-// written. One with no partner is like a struct's new field.
-void LuaComparer::compare_moved(const Both<std::vector<lua::Variable>>& lone) {
-  if (lone[kOriginal].empty() || lone[kPatched].empty()) return;
-  Both<std::set<std::string>> assigned;
-  auto left = for_both([&](Side side) {
-    std::vector<lua::Variable> all = lone[side];
-    std::set<uint64_t> cells;
-    for (const lua::Variable& one : all) cells.insert(one.cell);
-    for (size_t i = 0; i < all.size(); ++i) {
-      const Value function = all[i].value;
-      if (function.sort != Sort::kFunction) continue;
-      assigned[side].merge(readers_[side].assigned_upvalues(function));
-      for (const lua::Variable& one : readers_[side].upvalues(function)) {
-        if (cells.insert(one.cell).second) all.push_back(one);
-      }
+// Those, and the upvalues of the functions among them, other than functions.
+std::vector<LuaComparer::Loose> LuaComparer::variables_behind(Side side, std::vector<Loose> all) {
+  std::set<uint64_t> cells;
+  std::set<std::string> assigned;
+  for (const Loose& one : all) cells.insert(one.cell);
+  std::set<uint64_t> holders;
+  for (size_t i = 0; i < all.size(); ++i) {
+    const Value function = all[i].value, holder = all[i].holder;
+    if (holder.sort == Sort::kFunction && holders.insert(holder.bits).second)
+      assigned.merge(readers_[side].assigned_upvalues(holder));
+    if (function.sort != Sort::kFunction) continue;
+    for (const lua::Variable& one : readers_[side].upvalues(function)) {
+      if (cells.insert(one.cell).second) all.push_back({one, function});
     }
-    std::erase_if(all, [](const lua::Variable& one) {
-      return one.value.is_function() || one.name == "_ENV";
-    });
-    return all;
-  });
+    assigned.merge(readers_[side].assigned_upvalues(function));
+  }
+  std::erase_if(all,
+                [](const Loose& one) { return one.value.is_function() || one.name == "_ENV"; });
+  for (Loose& one : all) one.is_assigned = assigned.contains(one.name);
+  return all;
+}
+
+// A function that is renamed, added or removed leads to variables that both worlds have.
+void LuaComparer::compare_moved(const Both<std::vector<Loose>>& lone) {
+  if (!walk_.is_first && (lone[kOriginal].empty() || lone[kPatched].empty())) return;
+  auto left = for_both([&](Side side) { return variables_behind(side, lone[side]); });
+  pair_variables(left);
+  if (!walk_.is_first) return;
+  for (const Side side : kSides)
+    std::ranges::move(left[side], std::back_inserter(leftovers_[side]));
+}
+
+// After a swap each is in its old cell. Otherwise its name is a hint, or else its sort, if it can
+// be written. Leaves those that have no partner.
+void LuaComparer::pair_variables(Both<std::vector<Loose>>& left) {
   const auto pair_up = [&](const char* doubt, const auto& are_one) {
-    std::erase_if(left[kOriginal], [&](const lua::Variable& ours) {
+    std::erase_if(left[kOriginal], [&](const Loose& ours) {
       const auto theirs = std::ranges::find_if(
-          left[kPatched], [&](const lua::Variable& one) { return are_one(ours, one); });
+          left[kPatched], [&](const Loose& one) { return are_one(ours, one); });
       if (theirs == left[kPatched].end()) return false;
       const Walk::Within within(walk_, PathPart{ours.name});
       const Walk::Within guessed(walk_, doubt);
+      note_pair({ours.cell, theirs->cell});
       compare_slot({.cell = ours.cell}, {ours.value, theirs->value});
       left[kPatched].erase(theirs);
       return true;
     });
   };
-  if (had_scripts_swapped_)
-    return pair_up(nullptr, [](const auto& ours, const auto& theirs) {
+  if (had_scripts_swapped_) {
+    return pair_up(nullptr, [](const Loose& ours, const Loose& theirs) {
       return ours.cell == theirs.cell && ours.name == theirs.name;
     });
+  }
   pair_up("only its name shows that it is the same variable",
-          [](const auto& ours, const auto& theirs) { return ours.name == theirs.name; });
-  pair_up("it may be another variable, or have been renamed", [&](const auto& ours,
-                                                                  const auto& theirs) {
-    return (ours.value.is_object() && ours.value.sort == theirs.value.sort) ||
-           (assigned[kOriginal].contains(ours.name) && assigned[kPatched].contains(theirs.name));
-  });
+          [](const Loose& ours, const Loose& theirs) { return ours.name == theirs.name; });
+  pair_up("it may be another variable, or have been renamed",
+          [](const Loose& ours, const Loose& theirs) {
+            return (ours.value.is_object() && ours.value.sort == theirs.value.sort) ||
+                   (ours.is_assigned && theirs.is_assigned);
+          });
+}
+
+void LuaComparer::note_pair(Both<uint64_t> cells) {
+  if (!walk_.is_first) return;
+  for (const Side side : kSides) paired_cells_[side].insert(cells[side]);
+}
+
+// The check of coverage: each variable that the first walk met is paired by some route, or here.
+// What is left even so is given to unpaired_variables().
+void LuaComparer::compare_leftovers() {
+  Both<std::vector<Loose>> left;
+  for (const Side side : kSides) {
+    if (walk_.is_first) {
+      std::set<uint64_t> cells = paired_cells_[side];
+      std::erase_if(leftovers_[side],
+                    [&](const Loose& one) { return !cells.insert(one.cell).second; });
+    }
+    for (const Loose& one : leftovers_[side]) {
+      if (one.holder.sort != Sort::kFunction || !readers_[side].is_live(one.holder)) continue;
+      for (const lua::Variable& now : readers_[side].upvalues(one.holder)) {
+        if (now.cell == one.cell && now.name == one.name)
+          left[side].push_back({now, one.holder, one.is_assigned});
+      }
+    }
+  }
+  pair_variables(left);
+}
+
+std::vector<std::string> LuaComparer::unpaired_variables(Side side) const {
+  std::set<std::string> names = side == kPatched ? new_globals_ : std::set<std::string>();
+  for (const Loose& one : leftovers_[side]) {
+    if (!paired_cells_[side].contains(one.cell) && (one.is_assigned || one.value.is_object()))
+      names.insert(printable(one.name));
+  }
+  return {names.begin(), names.end()};
 }
 
 bool LuaComparer::are_equal(Both<Value> values) {
@@ -591,12 +660,20 @@ void LuaComparer::report(const Holder& slot, Both<Value> values) {
       known != redefined_.end() && known->second == prints)
     return;
   if (!walk_.is_first || walk_.is_strict || definitions_.size() == kMostDefinitions) {
+    const auto is_only_in = [&](Side side) {
+      if (values[1 - side].sort != Sort::kNil || values[side].sort != Sort::kFunction) return false;
+      const scripts::Function code = code_of(side, values[side]);
+      return side == kOriginal ? edits().removes_definition(code) : edits().adds_definition(code);
+    };
+    if (std::ranges::any_of(kSides, is_only_in))
+      return walk_.is_unsettled("only one version of its script defines that function", texts);
     const uint64_t address =
         slot.cell != 0 ? slot.cell : mix(slot.table.bits, slot.key.value_or(Value()).bits);
     return walk_.differs(address, texts);
   }
   redefined_[slot] = prints;
   walk_.is_redefined(texts);
+  if (is_new && !is_code) new_globals_.insert(printable(walk_.path()));
   if (is_new || is_code) return;
   Definition& definition =
       definitions_.emplace_back(Definition{{Finding::Weight::kDiffers, walk_.path(), texts()}});

@@ -5,6 +5,7 @@
 #include "state/compare/comparison.hpp"
 #include "state/compare/lua_namesakes.hpp"
 #include "state/compare/walk.hpp"
+#include "state/scripts/edits.hpp"
 #include "state/types/lua_state.hpp"
 
 namespace tickrec::types {
@@ -27,6 +28,8 @@ class LuaComparer {
   std::vector<Finding> written_definitions() const;
   // After the last walk: a value that has differed from the start, and that code may yet write.
   std::optional<Finding> unlike_definition() const;
+  // Those that can hold state, and that nothing in the other world is compared with.
+  std::vector<std::string> unpaired_variables(Side side) const;
   // The main threads that any walk has met.
   const std::set<Both<uint64_t>>& states() const { return states_; }
 
@@ -38,6 +41,11 @@ class LuaComparer {
     uint64_t cell = 0;
 
     auto operator<=>(const Holder&) const = default;
+  };
+  // A variable that its own function's counterpart does not have.
+  struct Loose : lua::Variable {
+    lua::Value holder;  // The function that it is an upvalue of, if any.
+    bool is_assigned = false;
   };
   struct Definition {
     Finding finding;
@@ -57,10 +65,16 @@ class LuaComparer {
   void compare_twins(Both<lua::Value> functions);
   bool is_librarys_seed(Both<uint64_t> at, Both<uint64_t> sizes);
   void compare_userdata(Both<lua::Value> userdata);
-  // `assigned` is given for a Lua function's upvalues: the names of those that it assigns to.
+  // `functions` are given if these are their upvalues.
   void compare_variables(const Both<std::vector<lua::Variable>>& variables,
-                         const std::set<std::string>* assigned = nullptr);
-  void compare_moved(const Both<std::vector<lua::Variable>>& lone);
+                         Both<lua::Value> functions = {});
+  std::vector<Loose> variables_behind(Side side, std::vector<Loose> all);
+  void compare_moved(const Both<std::vector<Loose>>& lone);
+  void pair_variables(Both<std::vector<Loose>>& left);
+  void note_pair(Both<uint64_t> cells);
+  void compare_leftovers();
+  scripts::Function code_of(Side side, lua::Value function) const;
+  const scripts::Edits& edits();
   bool waits_alike(const lua::Frame& original, const lua::Frame& patched) const;
   void compare_sharing(const Part& cells);
   const std::set<std::string>& upvalues_assigned_by(lua::Value original);
@@ -87,6 +101,11 @@ class LuaComparer {
   std::map<uint64_t, std::set<std::string>> assigned_upvalues_;  // By the hash of the code.
   std::set<uint64_t> assigned_cells_;                            // Of the original, at the start.
   std::set<uint64_t> globals_;
+  Both<std::set<uint64_t>> paired_cells_;  // These three are of the start.
+  Both<std::vector<Loose>> leftovers_;
+  std::set<std::string> new_globals_;
+  std::optional<scripts::Edits> edits_;
+  std::set<Both<uint64_t>> later_versions_;  // Of edited functions that have been made since.
   std::set<Both<uint64_t>> states_;
   std::map<uint64_t, std::vector<lua::OwnBlock>> own_blocks_;  // Of the original's, by main thread.
   std::map<uint64_t, Holder> first_holders_;    // Of each of the original's objects, at the start.

@@ -35,6 +35,7 @@ struct Part {
     kThreads,       // All of a server's.
     kLua,           // An object, whose lua::Sort is `count`.
     kLuaNamesakes,  // The entries of a table whose keys are objects that look alike.
+    kLuaLeftovers,  // Of a Lua state: the variables that no other part pairs.
     kUpvalue,       // Where a closure keeps one. `count` is 1 if it assigns to it, or else 0.
   };
 

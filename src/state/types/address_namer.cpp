@@ -136,6 +136,14 @@ bool AddressNamer::is_a_member(uint64_t address, const Type& type) const {
                     type);
 }
 
+bool AddressNamer::is_equal_route(uint64_t pointer_address) const {
+  const uint64_t target = index_->world.read(pointer_address);
+  const Region* region = index_->census.leaf_at(target).region;
+  return region != nullptr && region->address == target && region->match != nullptr &&
+         !region->is_inferred && region->holder != nullptr &&
+         region->holder->original().kind == Kind::kPointer;
+}
+
 bool AddressNamer::is_first_route(uint64_t pointer_address) const {
   const uint64_t target = index_->world.read(pointer_address);
   const Region* region = index_->census.leaf_at(target).region;

@@ -26,6 +26,9 @@ class AddressNamer {
   std::string name_of_target(uint64_t address, const Type* target) const;
   // Whether the pointer at that address is the one by which its target is named.
   bool is_first_route(uint64_t pointer_address) const;
+  // Whether it leads to the start of an object that only plain pointers hold, so that it has as
+  // much claim to that as the first route has.
+  bool is_equal_route(uint64_t pointer_address) const;
   // Whether a struct's field of that type is known to start there.
   bool is_a_member(uint64_t address, const Type& type) const;
 

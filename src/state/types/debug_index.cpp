@@ -34,6 +34,9 @@ DebugIndex::DebugIndex(const elf::File& library)
        dwarf_get_units(debug_info_.get(), unit, &unit, nullptr, nullptr, &root, nullptr) == 0;) {
     if (root.addr != nullptr) visit_children(units.emplace_back(root), {});
   }
+  for (const auto& [entry, function] : placeless_) {
+    if (!automatic_.contains(offset_of(entry))) folded_variables.emplace(function, name_of(entry));
+  }
   std::erase_if(unnamed_enums, [&](Dwarf_Die entry) { return names_.contains(offset_of(entry)); });
 }
 
@@ -63,6 +66,7 @@ void DebugIndex::visit(Dwarf_Die entry, const Scope& scope) {
   const int tag = tag_of(entry);
   if (is_record(tag)) return add_record(entry, scope);
   if (tag == DW_TAG_lexical_block) return visit_children(entry, scope);
+  if (tag == DW_TAG_inlined_subroutine) return note_automatic(entry, scope.depth);
   if (tag == DW_TAG_variable) {
     if (const Dwarf_Addr address = address_of(entry)) {
       variables[address] = {entry, scope.function};
@@ -72,10 +76,12 @@ void DebugIndex::visit(Dwarf_Die entry, const Scope& scope) {
       thread_locals[*offset] = entry;
     } else {
       if (has(entry, DW_AT_const_value)) unplaced_tables.push_back(entry);
-      if (!has(entry, DW_AT_declaration) &&
-          (scope.function.empty() ||
-           (!has(entry, DW_AT_location) && !has(entry, DW_AT_abstract_origin))))
-        folded_variables.emplace(scope.function, name_of(entry));
+      if (!scope.function.empty() &&
+          (has(entry, DW_AT_location) || has(entry, DW_AT_abstract_origin))) {
+        note_automatic(entry);
+      } else if (!has(entry, DW_AT_declaration)) {
+        placeless_.push_back({entry, scope.function});
+      }
     }
   } else if (tag == DW_TAG_typedef) {
     const std::optional<Dwarf_Die> type = type_of(entry);
@@ -98,6 +104,15 @@ void DebugIndex::visit(Dwarf_Die entry, const Scope& scope) {
         entry,
         {scope.prefix + name + "::", scope.function.empty() ? name : scope.function, scope.depth});
   }
+}
+
+// An inlined function's variables have their places only in its copies.
+void DebugIndex::note_automatic(Dwarf_Die entry, int depth) {
+  const int tag = tag_of(entry);
+  if (tag == DW_TAG_variable && (has(entry, DW_AT_location) || has(entry, DW_AT_const_value)))
+    automatic_.insert(offset_of(origin_of(entry)));
+  if (depth < kDeepestNesting && (tag == DW_TAG_lexical_block || tag == DW_TAG_inlined_subroutine))
+    for_each_child(entry, [&](Dwarf_Die child) { note_automatic(child, depth + 1); });
 }
 
 void DebugIndex::add_record(Dwarf_Die record, const Scope& scope) {

@@ -5,6 +5,8 @@
 #include <set>
 #include <string>
 #include <unordered_map>
+#include <unordered_set>
+#include <vector>
 
 #include "game/elf/file.hpp"
 #include "state/types/dwarf.hpp"
@@ -64,6 +66,7 @@ class DebugIndex {
 
   void visit(Dwarf_Die entry, const Scope& scope);
   void visit_children(Dwarf_Die entry, Scope scope);
+  void note_automatic(Dwarf_Die entry, int depth = 0);
   void add_record(Dwarf_Die record, const Scope& scope);
   void add_name(Dwarf_Die record, std::string name);
   void add_standard_library(Dwarf_Die scope);
@@ -75,6 +78,8 @@ class DebugIndex {
   std::unique_ptr<Dwarf, int (*)(Dwarf*)> debug_info_;
   std::unordered_map<Dwarf_Off, std::string> names_;
   std::map<Dwarf_Off, Dwarf_Off> standard_ranges_;  // From where each starts to where it ends.
+  std::vector<std::pair<Dwarf_Die, std::string>> placeless_;  // Variables, with their functions.
+  std::unordered_set<Dwarf_Off> automatic_;
 };
 
 }  // namespace tickrec::types

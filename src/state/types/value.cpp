@@ -283,6 +283,8 @@ bool Value::may_lead_to_more() const {
 
 bool Value::leads_first() const { return shared_->places().is_first_route(address_); }
 
+bool Value::shares_target() const { return shared_->places().is_equal_route(address_); }
+
 bool Value::is_text() const {
   if (lua_) return lua_->sort == lua::Sort::kString;
   if (!type_->is_pointer()) return type_->is_string() || type_->kind == Kind::kText;

@@ -58,6 +58,8 @@ class Value {
   std::optional<Value> member_pointed_to() const;
   // For kPointer: whether its target has no path but by way of this pointer, or none shorter.
   bool leads_first() const;
+  // For kPointer: whether nothing but plain pointers, such as this one, holds its target.
+  bool shares_target() const;
 
   std::optional<Value> field(std::string_view name) const;
   // For kStruct and kTable. A key that is no string is written like "[3]".
@@ -96,7 +98,8 @@ class Value {
   // Of all that text() would show if it left nothing out, and of what it cannot show: an object's
   // class, a variant's alternative and a function's code. Only for comparing one build's values.
   enum class Views : uint8_t { kByContents, kByPlace };  // Spans and string_views of globals.
-  // Another object may come to have the path of a pointer's last target.
+  // Another object may come to have the path of a pointer's last target. With kByAddressToo, a
+  // target that one of its own pointers shares counts as its part, whichever route names that.
   enum class Pointers : uint8_t { kByPath, kByAddressToo };
   uint64_t digest(Views views = Views::kByContents, Pointers pointers = Pointers::kByPath) const;
 

@@ -27,8 +27,9 @@ class Value::Digester {
   uint64_t of(const Value& whole) {
     add(whole);
     while (!pending_.empty()) {
-      auto [value, index] = std::move(pending_.back());
+      auto [value, index, is_own] = std::move(pending_.back());
       pending_.pop_back();
+      is_own_ = is_own;
       try {
         index ? add_element(value, *index) : add(value);
       } catch (const Error& error) {
@@ -41,14 +42,26 @@ class Value::Digester {
   }
 
  private:
+  struct Pending {
+    Value value;
+    std::optional<uint64_t> index;  // For a list, from that index on.
+    bool is_own;
+  };
+
   void add_number(uint64_t number) { digest_ = mix(digest_, number); }
   void add_bytes(BytesView bytes) { add_number(std::hash<BytesView>()(bytes)); }
-  void add_later(Value value) { pending_.emplace_back(std::move(value), std::nullopt); }
+  void add_later(Value value) { pending_.push_back({std::move(value), std::nullopt, is_own_}); }
 
   void add(const Value& value) {
     add_number(value.alternatives_);
     const Form form = value.form();
-    if (form == Form::kPointer && value.leads_first()) return add_later(value.target());
+    if (form == Form::kPointer) {
+      const bool is_shared =
+          is_own_ && pointers_ == Pointers::kByAddressToo && value.shares_target();
+      if (is_shared) add_number(pointer_at(value.world(), value.type(), value.address()));
+      if (is_shared || value.leads_first())
+        return pending_.push_back({value.target(), std::nullopt, false});
+    }
     if (only_points(value)) return add_place_of(value);
     if (form == Form::kScalar || form == Form::kPointer) return add_scalar(value);
     add_bytes(value.type().name);
@@ -82,11 +95,11 @@ class Value::Digester {
     if (list.type().kind != Kind::kBits && elements.scattered.empty() &&
         is_flat(*list.type().element))
       return add_bytes(list.world().bytes(elements.first, elements.count * elements.stride));
-    pending_.emplace_back(list, 0);
+    pending_.push_back({list, 0, is_own_});
   }
 
   void add_element(const Value& list, uint64_t index) {
-    if (index + 1 < list.size()) pending_.emplace_back(list, index + 1);
+    if (index + 1 < list.size()) pending_.push_back({list, index + 1, is_own_});
     add(list.element(index).value());
   }
 
@@ -155,8 +168,8 @@ class Value::Digester {
   const Views views_;
   const Pointers pointers_;
   uint64_t digest_ = 0;
-  std::vector<std::pair<Value, std::optional<uint64_t>>>
-      pending_;  // Or a list, from that index on.
+  std::vector<Pending> pending_;
+  bool is_own_ = true;  // No plain pointer has been followed on the way here.
   std::map<std::pair<uint64_t, const Type*>, uint64_t> met_;
 };
 

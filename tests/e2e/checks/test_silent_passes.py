@@ -57,12 +57,32 @@ def test_what_may_mean_two_things_or_nothing_is_an_error(find, body, advice):
     assert advice in find(body, COULD_NOT_RUN)["error"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 @pytest.mark.parametrize("body", [
-    "if w.alive then expect(true) else expect(false) end", "expect(w.think ~= 'die')"])
-def test_a_zero_in_an_if_and_a_callbacks_name_do_not_pass(find, body):
-    found = find(body, None)
-    assert found.get("step") == 70 or "error" in found
+    "if w.alive then end", "if false then elseif nil or w.solid then end", "local x = not w.alive",
+    "expect(w.alive & 4 and true)", "local x = w.bag and w.alive and 1", "repeat until w.alive",
+    "while w.alive --[[ why ]] do break end", "local on = w.alive if on or true then end",
+    "local t = {1; (function() return w.alive end)() and 2}"])
+def test_a_zero_is_no_condition(find, body):
+    error = find(body, COULD_NOT_RUN)["error"]
+    assert "step 70" in error and "~= 0" in error
+
+
+def test_other_conditions_keep_their_meaning(find):
+    find("""local none, t = nil, {n = 0, f = function(...) if ... then return not ... end end}
+        expect((none and 1) == nil and (t.n or 5) == 0 and (true and 0 or 1) == 0)
+        expect(not not #"a" and not none == true and t.f(1) == false and not t.f())
+        local last, seen = 0, {0}
+        expect(last and 1 > last and seen[1] and seen[1] + 1 == 1)
+        if not last or not seen[1] then expect(false) elseif last then else expect(false) end
+        for i = none and 1 or 2, t and 2 do t[t and "n"] = i end
+        repeat local n = t.n until n > 1 and
+          function() while none do end end -- The end of the condition.
+        ::done:: expect(not(2^2 ~= 4)and t.n == 2)""", 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_a_callback_compares_by_its_name(find):
+    assert find("expect(w.think ~= 'die')", None).get("step") == 70
 
 
 def test_each_meets_every_entry_of_a_table_once(shop):

@@ -15,7 +15,14 @@ MATCH = """local function wait(k) for i = 1, k do co.yield() end end
     end)
     function on_step(n) co.resume(match) end"""
 MOVED = "local hp = 0 function heal(n) end function on_step(n) heal(n) hp = n end"
-open_bug = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+TIMERS = """hp, ammo, due = 0, 0, {}
+    local function after(t, f) due[#due + 1] = {t = t, f = f} end
+    function on_step(n)
+      if n ~= 70 then return end
+      after(n + 20, function() hp = hp + 1 end)
+      after(n + 30, function() ammo = ammo + 2 end)
+    end"""
+CAPS = ("hp + 1", "math.min(hp + 1, 9)", "ammo + 2", "math.min(ammo + 2, 9)")
 
 
 @pytest.fixture
@@ -36,10 +43,16 @@ def test_a_new_name_hides_no_change_and_is_none(shop, name):
 
 @pytest.mark.parametrize("script, edits", [
     (edited(FOES, "80", "800"), ("100", "250")), (MATCH, ("gold > 0", "gold >= 0")),
-    pytest.param(MOVED, (" hp = n end", " end", "heal(n) end f", "heal(n) hp = -n end f"),
-                 marks=open_bug)], ids=["first_value", "branch", "moved_between_globals"])
+    (MOVED, (" hp = n end", " end", "heal(n) end f", "heal(n) hp = -n end f")),
+    (MOVED, ("local hp", "hp", "hp = n", "hp = -n")),
+    (MOVED, ("local hp = 0", "local hero = {hp = 0}", "hp = n", "hero.hp = -n"))],
+    ids=["first_value", "branch", "to_another_function", "to_a_global", "to_a_table"])
 def test_a_scripts_other_state_is_not_equivalent(shop, script, edits):
     assert verdict_on(shop, script, *edits) in ("differs", "inconclusive")
+
+
+def test_two_edited_callbacks_are_no_difference(shop):
+    assert verdict_on(shop, TIMERS, *CAPS) in ("equivalent", "inconclusive")
 
 
 @pytest.mark.parametrize("old, new", [("g_safe = 1", "(void)0"), ("(void)0", "g_safe = 1")])
@@ -48,6 +61,13 @@ def test_a_static_that_one_build_folds_away(shop, old, new):
                  "static int g_safe;")
     report = shop.try_patch(game, old, new, options=["-O2"])
     assert report["verdict"] == "inconclusive" and "g_safe" in report["reason"]
+
+
+def test_so_is_a_functions_static(shop):
+    game = world("int hp = 0;", "hp += harm(n);", """static int harm(int n) {
+        static int safe; if (n == 80) safe = 1; return n == 900 ? safe : 0; }""")
+    report = shop.try_patch(game, "safe = 1", "(void)0", options=["-O2"])
+    assert report["verdict"] == "inconclusive" and "safe" in report["reason"]
 
 
 def test_type_units_hide_no_value(shop):

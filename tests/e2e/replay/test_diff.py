@@ -79,6 +79,8 @@ def test_an_object_with_two_pointers_is_compared(shop):
     file = shop.play(shop.build(game), 100, lead=60)
     assert diff(shop, file, 59, 60, "foes") == ["foes[0].hp: 9 -> 8"]
     assert "foes[0].hp: 9 -> 8" in diff(shop, file, 59, 61)
+    changes = shop.json("history", file, "foes[0]")["changes"]
+    assert [(one["step"], one["value"]) for one in changes[1:]] == [(60, {"hp": 8})]
 
 
 def test_a_scripts_locals_are_compared(shop):
