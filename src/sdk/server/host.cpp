@@ -1,6 +1,5 @@
 #include "sdk/server/host.hpp"
 
-#include <csignal>
 #include <thread>
 
 #include "base/log.hpp"
@@ -14,13 +13,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A server that has been told this often to stop, and goes on, is stopped.
-constexpr int kMostStopRequests = 3;
 // A server that is further behind gives that time up.
 constexpr auto kMostCatchingUp = 250ms;
 // Only a server that is behind waits for a hash, and only after a heavy step.
 constexpr uint32_t kHashPatienceMs = 1000;
-constexpr auto kLastBytesPatience = 2s;
 constexpr auto kUplinkPatience = 10s;
 constexpr size_t kMostRefusalsLogged = 100;
 
@@ -83,12 +79,12 @@ int Host::run() {
   for (;;) {
     deliver(messages_so_far());
     for (const auto& [player, texts] : std::exchange(presses_, {})) mark(player, texts);
-    if (exit_code_ || terminal_.stop_requests() >= kMostStopRequests) break;
+    if (exit_code_) break;
     await_next_step();
     play_step();
   }
   finish();
-  return exit_code_.value_or(128 + SIGINT);
+  return *exit_code_;
 }
 
 void Host::play_step() {
@@ -184,15 +180,16 @@ void Host::mark(uint32_t player, BytesView texts) {
 
 void Host::finish() {
   costs_.input_wait = network_.input_wait();
-  const auto deadline = capture::Clock::now() + kLastBytesPatience;
-  while (network_.has_unsent() && capture::Clock::now() < deadline) {
-    std::this_thread::sleep_for(1ms);
-    StepInput dropped([](const Action&) {});
-    network_.receive(dropped);
-  }
+  network_.close_all();
   room_->finish(kUplinkPatience);
   StepInput dropped([](const Action&) {});
   take_answers(dropped);
+  if (network_.has_sockets()) log::info("waiting for clients to take the server's last bytes");
+  while (network_.has_sockets()) {
+    std::this_thread::sleep_for(1ms);
+    StepInput none([](const Action&) {});
+    network_.receive(none);
+  }
 }
 
 }  // namespace tickrec::server

@@ -4,15 +4,21 @@
 
 #include <ranges>
 
+#include "base/log.hpp"
+
 namespace tickrec::server {
 namespace {
 
+using Clock = std::chrono::steady_clock;
 using wire::Event;
 
 // The server is told to stop writing to a connection that has this much waiting.
 constexpr size_t kStallBytes = 256 << 10;
 constexpr std::chrono::seconds kLinger(60);
-// So that one socket cannot take a whole step's room.
+// A peer that has closed answers any byte with a reset, and drops what it has yet to send. So a
+// connection's output waits this long for steps to catch up with its input.
+constexpr std::chrono::seconds kMostHolding(2);
+// So that one socket cannot take the room that others need.
 constexpr int kMostReads = 4;
 constexpr int kMostAccepts = 64;
 constexpr int kMostDatagrams = 4096;
@@ -24,6 +30,8 @@ int pending_error(int fd) {
 }
 
 }  // namespace
+
+Network::~Network() { std::ranges::for_each(sockets_ | std::views::values, give_up); }
 
 void Network::take_over(const wire::Ports& ports) {
   last_client_ = ports.last_client;
@@ -78,6 +86,18 @@ void Network::receive(StepInput& input) {
     }
     attend(ids[index], sockets_.at(ids[index]), watched[index].revents, input);
   }
+  catch_up(input);
+}
+
+// Shares the room that is left among the connections that have more.
+void Network::catch_up(StepInput& input) {
+  for (bool has_more = true; std::exchange(has_more, false) && input.has_room();) {
+    for (auto& [id, socket] : sockets_) {
+      if (!socket.behind_since || socket.is_paused) continue;
+      receive_bytes(id, socket, input);
+      has_more = true;
+    }
+  }
 }
 
 void Network::attend(uint32_t id, Socket& socket, int events, StepInput& input) {
@@ -89,11 +109,16 @@ void Network::attend(uint32_t id, Socket& socket, int events, StepInput& input) 
   }
   if (socket.kind == kConnection && events != 0) flush(socket);
   if (socket.lingers_until) {
-    if (socket.unsent.empty() || std::chrono::steady_clock::now() > *socket.lingers_until)
-      sockets_.erase(id);
+    if (Clock::now() > *socket.lingers_until) give_up(socket);
+    if (socket.unsent.empty()) sockets_.erase(id);
     return;
   }
-  if (events != 0 && !socket.is_paused) {
+  if (socket.error == 0 && (events & POLLERR) != 0) socket.error = pending_error(socket.fd.get());
+  if (socket.kind == kConnection && socket.error != 0) {
+    // Its error comes after all that it has received, even if the server is not reading.
+    receive_bytes(id, socket, input);
+    if (socket.behind_since) return;
+  } else if (events != 0 && !socket.is_paused) {
     if (socket.kind == kDatagrams) receive_datagrams(id, socket, input);
     if (socket.kind == kListener) accept_connections(id, socket, input);
     if (socket.kind == kConnection) receive_bytes(id, socket, input);
@@ -102,7 +127,6 @@ void Network::attend(uint32_t id, Socket& socket, int events, StepInput& input) 
       std::exchange(socket.is_stalled, is_stalled) != is_stalled) {
     input.add(is_stalled ? Event::kStalled : Event::kDrained, id);
   }
-  if (socket.error == 0 && (events & POLLERR) != 0) socket.error = pending_error(socket.fd.get());
   if (socket.error == 0) return;
   input.add(Event::kLeave, id, wire::bytes_of(std::exchange(socket.error, 0)));
   if (socket.kind == kConnection) sockets_.erase(id);
@@ -163,7 +187,12 @@ void Network::accept_connections(uint32_t id, const Socket& listener, StepInput&
 }
 
 void Network::receive_bytes(uint32_t id, Socket& socket, StepInput& input) {
-  for (int count = 0; count < kMostReads && input.has_room() && !socket.has_ended_input; ++count) {
+  const auto behind_since = std::exchange(socket.behind_since, std::nullopt);
+  for (int count = 0; !socket.has_ended_input; ++count) {
+    if (count == kMostReads || !input.has_room()) {
+      socket.behind_since = behind_since.value_or(Clock::now());
+      return;
+    }
     wire::Address unused;
     const int64_t size = receive_from(socket.fd.get(), buffer_, unused, &input_wait_);
     if (size < 0 && size != -EAGAIN && socket.error == 0) socket.error = static_cast<int>(-size);
@@ -194,12 +223,26 @@ void Network::send_datagram(Socket& socket, BytesView packet, const wire::Addres
 }
 
 void Network::flush(Socket& socket) {
+  if (socket.behind_since && !socket.is_paused && !socket.is_stalled &&
+      Clock::now() < *socket.behind_since + kMostHolding)
+    return;
   const int64_t sent = socket.unsent.empty() ? 0 : send_to(socket.fd.get(), socket.unsent);
   if (sent == -EAGAIN) return;
   if (sent < 0 && socket.error == 0) socket.error = static_cast<int>(-sent);
+  if (socket.lingers_until) socket.lingers_until = Clock::now() + kLinger;
   socket.unsent.erase(0, sent < 0 ? Bytes::npos : sent);
   if (socket.unsent.empty() && std::exchange(socket.ends_output, false))
     shutdown(socket.fd.get(), SHUT_WR);
+}
+
+// A reset tells the peer that its stream is not whole.
+void Network::give_up(Socket& socket) {
+  if (socket.unsent.empty()) return;
+  log::warning("a connection was reset, since its peer did not take all that was sent", "bytes",
+               socket.unsent.size());
+  const linger at_once{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket.fd.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+  socket.unsent.clear();
 }
 
 void Network::carry_out(wire::Order order, BytesView rest) {
@@ -225,12 +268,14 @@ void Network::carry_out(wire::Order order, BytesView rest) {
 void Network::close(uint32_t id) {
   Socket& socket = sockets_.at(id);
   while (!socket.senders.empty()) forget_sender(socket.senders.begin()->second);
-  socket.lingers_until = std::chrono::steady_clock::now() + kLinger;
+  socket.lingers_until = Clock::now() + kLinger;
+  socket.behind_since.reset();
+  flush(socket);
   if (socket.unsent.empty()) sockets_.erase(id);
 }
 
-bool Network::has_unsent() const {
-  return !std::ranges::all_of(sockets_ | std::views::values, &Bytes::empty, &Socket::unsent);
+void Network::close_all() {
+  for (auto next = sockets_.begin(); next != sockets_.end();) close((next++)->first);
 }
 
 }  // namespace tickrec::server

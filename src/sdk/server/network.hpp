@@ -16,6 +16,10 @@ class Network {
   // Past this many senders of datagrams, the one that has been silent longest is said to leave.
   static constexpr size_t kMostSenders = 4096;
 
+  Network() = default;
+  Network(const Network&) = delete;
+  ~Network();
+
   // Opens a recorded world's ports again. Its old clients are sent nothing.
   void take_over(const wire::Ports& ports);
   // A game::SocketOwner.
@@ -26,8 +30,9 @@ class Network {
   // A socket or a client that is not known is passed over.
   void send(uint32_t client, BytesView packet);
   void carry_out(wire::Order order, BytesView rest);
-  // Whether a connection has bytes that the kernel has yet to take. receive() tries again.
-  bool has_unsent() const;
+  // As the server's exit does. receive() goes on sending what they had accepted.
+  void close_all();
+  bool has_sockets() const { return !sockets_.empty(); }
 
  private:
   struct Socket {
@@ -40,8 +45,10 @@ class Network {
     bool is_stalled = false;
     bool ends_output = false;  // Once `unsent` has gone.
     int error = 0;             // Of a send, until the server is told.
-    // It has been closed, and stays only for `unsent`, until then.
+    // It has been closed, and stays only for `unsent`. Its peer must take some by then.
     std::optional<std::chrono::steady_clock::time_point> lingers_until;
+    // Since when steps have had no room for all that it has received.
+    std::optional<std::chrono::steady_clock::time_point> behind_since;
     uint32_t sequence = 0;
     Bytes unsent;
     std::map<wire::Address, uint32_t> senders;
@@ -60,8 +67,10 @@ class Network {
   void forget_sender(uint32_t client);
   void accept_connections(uint32_t id, const Socket& listener, StepInput& input);
   void receive_bytes(uint32_t id, Socket& socket, StepInput& input);
+  void catch_up(StepInput& input);
   static void send_datagram(Socket& socket, BytesView packet, const wire::Address& address);
   static void flush(Socket& socket);
+  static void give_up(Socket& socket);
   void close(uint32_t id);
 
   std::map<uint32_t, Socket> sockets_;

@@ -100,6 +100,22 @@ TEST_F(NetworkTest, ConnectionsThatFloodKeepWithinAStepAndStarveNoOther) {
   EXPECT_EQ(served.size(), kClients);
 }
 
+TEST_F(NetworkTest, AConnectionsErrorComesAfterItsBytesThoughItIsPaused) {
+  const wire::Address port = open(kSocket, SOCK_STREAM);
+  Fd client(socket(AF_INET, SOCK_STREAM, 0));
+  ASSERT_EQ(connect(client.get(), port.get(), port.size), 0);
+  hear(1);
+  network.carry_out({wire::Order::Kind::kPause, 1}, {});
+  ASSERT_EQ(send_to(client.get(), "the end"), 7);
+  client = Fd();
+  for (int steps = 0; heard.back().event != Event::kLeave && steps < kMostSteps; ++steps) {
+    network.send(1, "ping");
+    step();
+  }
+  ASSERT_EQ(heard.size(), 3);
+  EXPECT_EQ(heard[1].data, "the end");
+}
+
 TEST_F(NetworkTest, AHostThatTakesOverNumbersItsClientsAfterTheRecordedOnes) {
   wire::Ports ports{.last_client = 41};
   ports.bound[3] = {kSocket, AF_INET, SOCK_DGRAM, 0, open(kSocket, SOCK_DGRAM)};

@@ -5,16 +5,30 @@
 
 #include <atomic>
 #include <csignal>
+#include <vector>
 
 namespace tickrec::server {
 namespace {
 
-constexpr std::array kPassedOn{SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGUSR2};
 constexpr int kMostUntaken = 2;
 
 std::array<std::atomic<int>, NSIG> untaken;
 
-bool means_stop(int signal) { return signal == SIGINT || signal == SIGTERM; }
+// Not those of a crash, of job control, or of what this process itself does. The room uses SIGURG
+// and SIGVTALRM, and a profiler SIGPROF.
+const std::vector<int>& passed_on() {
+  static const std::vector<int> signals = [] {
+    std::vector all{SIGINT,  SIGTERM, SIGQUIT,  SIGHUP, SIGUSR1, SIGUSR2,
+                    SIGALRM, SIGPWR,  SIGWINCH, SIGIO,  SIGXCPU};
+    for (int signal = SIGRTMIN; signal <= SIGRTMAX; ++signal) all.push_back(signal);
+    return all;
+  }();
+  return signals;
+}
+
+constexpr std::array kStopping{SIGINT, SIGQUIT, SIGTERM};
+
+bool means_stop(int signal) { return std::ranges::find(kStopping, signal) != kStopping.end(); }
 
 void note_signal(int signal) {
   if (++untaken.at(signal) <= kMostUntaken || !means_stop(signal)) return;
@@ -33,7 +47,7 @@ bool can_read_input() {
 }  // namespace
 
 Terminal::Terminal() {
-  for (const int signal : kPassedOn) {
+  for (const int signal : passed_on()) {
     struct sigaction action{};
     sigaction(signal, nullptr, &action);
     if (signal == SIGHUP && action.sa_handler == SIG_IGN) continue;  // As under nohup.
@@ -44,11 +58,11 @@ Terminal::Terminal() {
 }
 
 Terminal::~Terminal() {
-  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, SIG_DFL);
+  for (const int signal : kStopping) std::signal(signal, SIG_DFL);
 }
 
 void Terminal::receive(StepInput& input) {
-  for (const int signal : kPassedOn) {
+  for (const int signal : passed_on()) {
     if (untaken.at(signal).exchange(0) == 0) continue;
     input.add(server_wire::Event::kSignal, 0, server_wire::bytes_of(signal));
     if (means_stop(signal)) ++stop_requests_;

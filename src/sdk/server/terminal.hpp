@@ -5,8 +5,8 @@
 namespace tickrec::server {
 
 // What a person does to a live server's process: signals, and its standard input. A process has one
-// at a time. A third SIGINT or SIGTERM that no step has taken ends the process, as a hung step
-// would never take it.
+// at a time. A third SIGINT, SIGQUIT or SIGTERM that no step has taken ends the process, as a hung
+// step would never take it.
 class Terminal {
  public:
   Terminal();
