@@ -5,7 +5,6 @@
 SECTIONS {
   .tickrec.constructors : {
     HIDDEN(tickrec_constructors_begin = .);
-    KEEP(*(SORT_BY_NAME(.tickrec.library_constructors.*))) /* Numbered by tickrec-link. */
     KEEP(EXCLUDE_FILE(*libstdc++.a:* *libgcc*.a:* *crtbegin*.o *libtickrec_ingame.a:*)
          *(SORT_BY_INIT_PRIORITY(.init_array.*)))
     KEEP(EXCLUDE_FILE(*libstdc++.a:* *libgcc*.a:* *crtbegin*.o *libtickrec_ingame.a:*)

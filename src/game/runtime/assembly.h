@@ -44,6 +44,15 @@
 2:
   .endm
 
+// A server's thread keeps the upper parts of the vector registers in the world, dead or alive. So
+// they must not depend on whether code from outside has cleared them.
+  .macro clear_vector_uppers
+  cmpb $0, tickrec_clears_uppers(%rip)
+  je 9f
+  vzeroupper
+9:
+  .endm
+
 // Those that a caller neither keeps nor finds a result in.
   .macro clear_scratch_registers
   .irp cleared, ecx, esi, edi, r8d, r9d, r10d, r11d

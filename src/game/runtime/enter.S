@@ -109,6 +109,7 @@ tickrec_leave:
   xor %edx, %edx
   pxor %xmm0, %xmm0
   pxor %xmm1, %xmm1
+  clear_vector_uppers
   clear_scratch_registers
   ret
   end tickrec_wipe_traces

@@ -29,6 +29,15 @@
   add %rax, LANE
   .endm
 
+// Set by a server's runtime, if the processor has AVX.
+  .section .bss.tickrec_clears_uppers, "aw", @nobits
+  .globl tickrec_clears_uppers
+  .hidden tickrec_clears_uppers
+  .type tickrec_clears_uppers, @object
+tickrec_clears_uppers:
+  .zero 1
+  .size tickrec_clears_uppers, 1
+
   function tickrec_gates, GATE_BYTES
   .set index, 0
   .rept GATE_COUNT
@@ -63,6 +72,7 @@
 1:
   pxor %xmm0, %xmm0
   pxor %xmm1, %xmm1
+  clear_vector_uppers
   clear_scratch_registers
   ret
   end tickrec_pass_gate
@@ -120,6 +130,10 @@
   test $NO_XMM1, %cl
   jz 1f
   pxor %xmm1, %xmm1
+1:
+  test $WATCHED, %ecx  // An unknown function may give a whole vector.
+  jnz 1f
+  clear_vector_uppers
 1:
   mov GAME_STACK, %rsp
   .cfi_remember_state

@@ -101,6 +101,12 @@ void stand_in_for_thread_locals(uint64_t& import, size_t library, const Elf64_Ph
   for (uint32_t lane = 0; lane < kSpareSets; ++lane) filled(spare_set(lane));
 }
 
+void reset_thread_locals(char* set, uint64_t begin, uint64_t end) {
+  const auto* const first = reinterpret_cast<const char*>(layout.p_vaddr);
+  for (uint64_t at = begin; set != nullptr && at < end; ++at)
+    set[at] = at < layout.p_filesz ? first[at] : '\0';
+}
+
 void swap_thread_locals_at_scopes() { swaps_at_scopes = true; }
 
 // Another thread is outside the world anyway, and must leave the step's count alone.

@@ -4,6 +4,10 @@
 
 #include "game/runtime/job_requests.hpp"
 
+#include "game/runtime/lanes.hpp"
+
+extern char* thread_local_sets[1 + tickrec::ingame::kJobLanes];
+
 namespace tickrec::ingame {
 
 // For the scopes of the step and of each lane, and one for drawing.
@@ -25,5 +29,8 @@ void leave_scope();
 // As a call or a job ends, and as one begins, since the last may have failed within a scope.
 void leave_open_scopes();
 void forget_scopes();
+
+// Gives that part of a set its first values again. The set may be null.
+void reset_thread_locals(char* set, uint64_t begin, uint64_t end);
 
 }  // namespace tickrec::ingame

@@ -1,5 +1,4 @@
 // alarm() and setitimer(), by a thread that sleeps until each is due.
-#include <pthread.h>
 #include <sys/time.h>
 
 #include <csignal>
@@ -7,18 +6,22 @@
 #include "game/runtime/open_files.hpp"
 #include "game/server/descriptor.hpp"
 #include "game/server/events.hpp"
+#include "game/server/signals.hpp"
 
 namespace tickrec::ingame {
 namespace {
 
 int64_t alarm_due_ns = kNever;
 int64_t alarm_interval_ns = 0;
-pthread_t alarm_thread = 0;
+bool has_alarm_thread = false;
 
 void* ring_alarms(void* /*unused*/) {
   for (;;) {
     if (now_ns() >= alarm_due_ns) {
-      alarm_due_ns = alarm_interval_ns > 0 ? now_ns() + alarm_interval_ns : kNever;
+      // It keeps its beat, however late this is.
+      alarm_due_ns = alarm_interval_ns > 0 ? now_ns() + alarm_interval_ns -
+                                                 (now_ns() - alarm_due_ns) % alarm_interval_ns
+                                           : kNever;
       take_signal(SIGALRM);
     }
     park(&alarm_due_ns, alarm_due_ns, "alarm", Waker::kThread);
@@ -33,8 +36,8 @@ extern "C" {
 
 int __wrap_setitimer(int which, const itimerval* wanted, itimerval* old) {
   if (which != ITIMER_REAL) return to_int(refuse("setitimer for a profiler", EINVAL));
-  if (alarm_thread == 0 && pthread_create(&alarm_thread, nullptr, ring_alarms, nullptr) != 0)
-    return to_int(-ENOMEM);
+  has_alarm_thread = has_alarm_thread || start_stand_in(ring_alarms);
+  if (!has_alarm_thread) return to_int(-ENOMEM);
   const itimerval before{to_timeval(alarm_interval_ns),
                          to_timeval(alarm_due_ns == kNever ? 0 : alarm_due_ns - now_ns())};
   const int64_t wait_ns = duration_ns(wanted->it_value);

@@ -1,6 +1,9 @@
 // UDP. Each address that sends to a socket is a client, until the host says that it has left.
 #include <netinet/in.h>
 
+#include <set>
+
+#include "game/server/lasting.hpp"
 #include "game/server/socket.hpp"
 
 namespace tickrec::ingame {
@@ -10,6 +13,9 @@ namespace {
 constexpr size_t kMostUnreadBytes = 4 << 20;
 constexpr size_t kLargestOverIpv4 = 65'507;
 constexpr size_t kLargestOverIpv6 = 65'527;
+
+// The clients of an earlier host that this one has not heard from. No socket sends to them.
+Lasting<std::set<wire::Address>> former_clients;
 
 class DatagramSocket final : public Socket {
  public:
@@ -56,7 +62,7 @@ class DatagramSocket final : public Socket {
     const std::string bytes = transfer.gather(SIZE_MAX);
     if (const auto client = clients_.find(to); client != clients_.end()) {
       tickrec_send(client->second, bytes.data(), bytes.size());
-    } else {
+    } else if (!former_clients->contains(to)) {
       order_host(wire::Order::Kind::kSendTo, id(), {wire::bytes_of(to), bytes});
     }
     note_sent(bytes.size());
@@ -76,13 +82,14 @@ class DatagramSocket final : public Socket {
     return remote_.size > 0 ? 0 : -ENOTCONN;
   }
 
-  void begin_step() override {
+  void end_step() override {
     if (!can_send()) note_change();
   }
 
   void take_peer(uint32_t client, const wire::Peer& peer) override {
     // A host that takes the world over knows none of its clients.
     if (const auto old = clients_.find(peer.remote); old != clients_.end()) forget(old->second);
+    former_clients->erase(peer.remote);
     clients_[peer.remote] = client;
     addresses_[client] = peer.remote;
     route_client(client, id());
@@ -93,8 +100,11 @@ class DatagramSocket final : public Socket {
       error_ = wire::take<int32_t>(data);
       return note_change();
     }
-    // The new host has opened only its ports. Any other socket is made again as it next sends.
-    if (event == wire::Event::kNewHost && !is_port()) set_up_.local = {};
+    if (event == wire::Event::kNewHost) {
+      for (const auto& [address, number] : clients_) former_clients->insert(address);
+      // It has opened only its ports. Any other socket is made again as it next sends.
+      if (!is_port()) set_up_.local = {};
+    }
     const auto sender = addresses_.find(client);
     if (sender == addresses_.end()) return;
     if (event == wire::Event::kLeave) return forget(client);

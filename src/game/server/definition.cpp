@@ -6,9 +6,9 @@
 #include "game/server/config.hpp"
 #include "game/server/events.hpp"
 #include "game/server/lasting.hpp"
+#include "game/server/modules.hpp"
 #include "game/server/scheduler.hpp"
 #include "game/server/settings.hpp"
-#include "game/server/signals.hpp"
 
 extern "C" {
 extern const char tickrec_server_name[];  // From tickrec-link.
@@ -49,7 +49,7 @@ void take_config(const wire::Config& config) {
 void run_program() {
   __wrap_program_invocation_name = program_arguments->front();
   __wrap_program_invocation_short_name = basename(program_arguments->front());
-  note_main_thread();
+  set_up_libraries();
   run_constructors();
   std::exit(tickrec_servers_main(static_cast<int>(program_arguments->size() - 1),
                                  program_arguments->data(), __wrap_environ));
@@ -57,8 +57,10 @@ void run_program() {
 
 void* create(uint64_t /*seed*/, const char* config, size_t config_size) {
   take_config(wire::Config::unpack({config, config_size}));
+  begin_network_step();
   start_main_thread(run_program);
   run_threads();
+  end_network_step();
   return &server_root;
 }
 
@@ -83,6 +85,7 @@ void step(void* /*state*/, uint64_t /*number*/, const tickrec_action* actions, s
   wake_all(&outside_events);
   std::for_each_n(actions, count, take_action);
   run_threads();
+  end_network_step();
   keep_untaken_inputs();
 }
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <utility>
 #include <vector>
 
 #include "game/runtime/process.hpp"
@@ -38,6 +39,18 @@ int64_t carry_out(Description& description, Transfer& transfer, bool wants_all, 
     if (!wants_all || !may_block || !description.is_stream() || transfer.left() == 0)
       return static_cast<int64_t>(transfer.done);
   }
+}
+
+// A peek takes nothing, so each try starts again. If the wait is cut short, it gives what there is.
+int64_t peek_at_all(Description& description, Transfer& transfer) {
+  int64_t count = 0;
+  const int64_t result = retry(
+      description, (transfer.flags & MSG_DONTWAIT) == 0, description.read_timeout_ns, "read", [&] {
+        count = description.read(transfer);
+        const bool has_ended = (description.events() & (POLLRDHUP | POLLHUP | POLLERR)) != 0;
+        return count > 0 && std::cmp_less(count, transfer.left()) && !has_ended ? -EAGAIN : count;
+      });
+  return count > 0 ? count : result;
 }
 
 void for_each_unused_part(const Transfer& transfer, const auto& visit) {
@@ -117,7 +130,9 @@ int await_change(const void* key, int64_t deadline_ns, const char* what, bool ma
 }
 
 int64_t read_from(Description& description, Transfer& transfer) {
-  const bool wants_all = (transfer.flags & (MSG_WAITALL | MSG_PEEK)) == MSG_WAITALL;
+  const bool wants_all = (transfer.flags & MSG_WAITALL) != 0;
+  if (wants_all && (transfer.flags & MSG_PEEK) != 0 && description.is_stream())
+    return peek_at_all(description, transfer);
   return carry_out(description, transfer, wants_all, description.read_timeout_ns, "read",
                    &Description::read);
 }

@@ -9,6 +9,7 @@
 #include <cstdlib>
 
 #include "game/runtime/open_files.hpp"
+#include "game/server/file_locks.hpp"
 #include "game/server/socket.hpp"
 
 RUNTIME(read);
@@ -165,8 +166,15 @@ int __wrap_dup2(int descriptor, int replaced) {
 
 int __wrap_fcntl(int descriptor, int command, uint64_t argument) {
   const SharedDescription description = description_of(descriptor);
-  if (!description) return __runtime_fcntl(descriptor, command, argument);
-  return to_int(control(description, descriptor, command, static_cast<int>(argument)));
+  if (description)
+    return to_int(control(description, descriptor, command, static_cast<int>(argument)));
+  if (!is_in_thread() || (command != F_SETLKW && command != F_OFD_SETLKW))
+    return __runtime_fcntl(descriptor, command, argument);
+  for (;;) {
+    const int result =
+        __runtime_fcntl(descriptor, command == F_SETLKW ? F_SETLK : F_OFD_SETLK, argument);
+    if (!waits_to_try_again(result)) return result;
+  }
 }
 
 int __wrap_ioctl(int descriptor, uint64_t request, void* argument) {

@@ -5,6 +5,7 @@
 
 #include "game/runtime/open_files.hpp"
 #include "game/server/polling.hpp"
+#include "game/server/signals.hpp"
 
 namespace tickrec::ingame {
 namespace {
@@ -137,10 +138,18 @@ int __wrap_epoll_ctl(int descriptor, int operation, int watched, epoll_event* wa
 int __wrap_epoll_wait(int descriptor, epoll_event* to, int room, int timeout_ms) {
   return wait_for(descriptor, to, room, timeout_ns_of(timeout_ms));
 }
-ALIAS(epoll_pwait, epoll_wait);
 
-int __wrap_epoll_pwait2(int descriptor, epoll_event* to, int room, const timespec* timeout) {
-  return wait_for(descriptor, to, room, timeout != nullptr ? duration_ns(*timeout) : kNever);
+int __wrap_epoll_pwait(int descriptor, epoll_event* to, int room, int timeout_ms,
+                       const sigset_t* mask) {
+  const MaskForWait masked(mask);
+  return masked.result_of(wait_for(descriptor, to, room, timeout_ns_of(timeout_ms)));
+}
+
+int __wrap_epoll_pwait2(int descriptor, epoll_event* to, int room, const timespec* timeout,
+                        const sigset_t* mask) {
+  const MaskForWait masked(mask);
+  return masked.result_of(
+      wait_for(descriptor, to, room, timeout != nullptr ? duration_ns(*timeout) : kNever));
 }
 
 }  // extern "C"

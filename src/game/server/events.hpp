@@ -8,6 +8,7 @@ namespace tickrec::ingame {
 extern wire::Ports& ports;
 
 void begin_network_step();
+void end_network_step();
 void take_network_event(wire::Event event, uint32_t client, std::string_view data);
 void take_console_input(std::string_view data);
 void take_signal(int number);

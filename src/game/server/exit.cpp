@@ -13,14 +13,19 @@ namespace tickrec::ingame {
 namespace {
 
 struct ExitHandler {
-  void (*run)(void*);
-  void* argument;
+  void (*run)(const void*);
+  const void* argument;
   const void* module;
 };
 
 Lasting<std::vector<ExitHandler>> exit_handlers;
+Lasting<std::vector<void (*)()>> quick_exit_handlers;
 
 }  // namespace
+
+void add_exit_handler(void (*run)(const void*), const void* argument) {
+  exit_handlers->push_back({run, argument, nullptr});
+}
 
 void run_exit_handlers(const void* module) {
   // A handler may add others.
@@ -35,7 +40,7 @@ void run_exit_handlers(const void* module) {
 
 extern "C" {
 
-int __wrap___cxa_atexit(void (*run)(void*), void* argument, void* module) {
+int __wrap___cxa_atexit(void (*run)(const void*), void* argument, void* module) {
   if (allocates_in_world()) exit_handlers->push_back({run, argument, module});
   return 0;
 }
@@ -46,7 +51,20 @@ int __wrap___cxa_atexit(void (*run)(void*), void* argument, void* module) {
 }
 
 [[noreturn]] void __wrap__Exit(int code) { __wrap__exit(code); }
-[[noreturn]] void __wrap_quick_exit(int code) { __wrap__exit(code); }
+
+int __wrap___cxa_at_quick_exit(void (*run)(), void* /*module*/) {
+  if (allocates_in_world()) quick_exit_handlers->push_back(run);
+  return 0;
+}
+
+[[noreturn]] void __wrap_quick_exit(int code) {
+  while (!quick_exit_handlers->empty()) {
+    void (*const run)() = quick_exit_handlers->back();
+    quick_exit_handlers->pop_back();
+    run();
+  }
+  __wrap__exit(code);
+}
 
 [[noreturn]] void __wrap_exit(int code) {
   destroy_thread_locals();

@@ -1,8 +1,11 @@
-// dlopen() and its kin. tickrec-link has linked each module into the server, so opening one only
-// gives its globals their first values, and runs its constructors.
+// What the dynamic loader would do. tickrec-link has linked each library and module into the
+// server, so opening one only gives its globals their first values, and runs its constructors.
+#include "game/server/modules.hpp"
+
 #include <dlfcn.h>
 #include <unistd.h>
 
+#include <cstdlib>
 #include <map>
 #include <span>
 #include <string>
@@ -11,6 +14,7 @@
 #include "game/server/exit.hpp"
 #include "game/server/host_orders.hpp"
 #include "game/server/lasting.hpp"
+#include "game/server/scheduler.hpp"
 
 namespace tickrec::ingame {
 
@@ -22,7 +26,7 @@ struct ModuleExport {
 struct Module {
   using Call = void (*)();
 
-  const char* file_name;
+  const char* file_name;  // With as many of its folders as tell it from the others.
   const ModuleExport* exports;
   const Call* calls;   // Two lists: its constructors, and its destructors.
   const void* handle;  // What it gives to __cxa_atexit().
@@ -30,8 +34,18 @@ struct Module {
   // Whether it has been opened, and then its data as that first was. The copy has addresses with no
   // types, so it is kept out of the heap, where it would count as a difference between builds.
   bool* first_data;
+  struct {
+    uint64_t begin, end;
+  } thread_locals[2];   // Their offsets in a thread's set.
+  uint64_t is_lasting;  // It is never unloaded.
+};
+struct Library {
+  const char* file_name;
+  const Module::Call* calls;
 };
 extern "C" const Module tickrec_modules[];
+extern "C" const Library tickrec_libraries[];  // Each after those that it needs.
+extern "C" const Module::Call tickrec_archives_calls[], tickrec_programs_calls[];
 
 namespace {
 
@@ -58,11 +72,29 @@ std::span<const Module::Call> list_at(const Module::Call* first) {
   return {first, end};
 }
 
-const Module* module_named(std::string_view file_name) {
+void construct(const Module::Call* calls) {
+  for (const Module::Call call : list_at(calls)) call();
+}
+
+void destroy(const Module::Call* calls) {
+  const auto destructors = list_at(calls + list_at(calls).size() + 1);
+  std::for_each(destructors.rbegin(), destructors.rend(), [](Module::Call call) { call(); });
+}
+
+const Module* module_ending(const std::string& path) {
   for (const Module* module = tickrec_modules; module->file_name != nullptr; ++module) {
-    if (module->file_name == file_name) return module;
+    if (("/" + path).ends_with(std::string("/") + module->file_name)) return module;
   }
   return nullptr;
+}
+
+const Module* module_at(const char* path) {
+  if (const Module* const module = module_ending(path)) return module;
+  if (std::strchr(path, '/') == nullptr) return nullptr;
+  char* const whole = realpath(path, nullptr);
+  const Module* const module = whole != nullptr ? module_ending(whole) : nullptr;
+  std::free(whole);
+  return module;
 }
 
 // Null unless it is open.
@@ -84,23 +116,44 @@ void start(const Module& module) {
   } else {
     std::memcpy(module.data_begin, module.first_data + 1, data_bytes);
     std::fill(module.zeros_begin, module.zeros_end, '\0');
+    for (const auto [begin, end] : module.thread_locals) reset_all_thread_locals(begin, end);
   }
-  for (const Module::Call construct : list_at(module.calls)) construct();
+  construct(module.calls);
+}
+
+void destroy_program_and_modules(const void* /*unused*/) {
+  destroy(tickrec_programs_calls);
+  for (const auto& [module, use] : *module_uses) {
+    if (use.opens > 0) destroy(module->calls);
+  }
 }
 
 }  // namespace
 
+// So at exit each one's destructor functions run before its globals are destroyed, but the
+// program's after.
+void set_up_libraries() {
+  construct(tickrec_archives_calls);
+  add_exit_handler([](const void*) { destroy(tickrec_archives_calls); }, nullptr);
+  for (const Library* next = tickrec_libraries; next->file_name != nullptr; ++next) {
+    construct(next->calls);
+    add_exit_handler([](const void* row) { destroy(static_cast<const Library*>(row)->calls); },
+                     next);
+  }
+  add_exit_handler(destroy_program_and_modules, nullptr);
+}
+
 extern "C" {
 
-// A module is known by its file's name. A server may look for it in several folders, so the file
-// must be there too.
+// A module is known by the end of its path. A server may look for it in several folders, so the
+// file must be there too.
 const void* __wrap_dlopen(const char* path, int flags) {
   if (path == nullptr) return &whole_program;
   if (std::strchr(path, '/') != nullptr && access(path, F_OK) != 0) {
     return fail_with(std::string(path) +
                      ": cannot open shared object file: No such file or directory");
   }
-  const Module* const module = module_named(basename(path));
+  const Module* const module = module_at(path);
   if (module == nullptr) {
     refuse(std::string("dlopen of ") + path + ", which was not named with --module", 0);
     return fail_with(std::string(path) + ": not among the modules that tickrec has linked in");
@@ -108,8 +161,8 @@ const void* __wrap_dlopen(const char* path, int flags) {
   ModuleUse& use = (*module_uses)[module];
   if (use.opens == 0 && (flags & RTLD_NOLOAD) != 0) return nullptr;
   use.is_global = (use.is_global && use.opens > 0) || (flags & RTLD_GLOBAL) != 0;
-  if (std::exchange(use.opens, use.opens + ((flags & RTLD_NODELETE) != 0 ? 2 : 1)) == 0)
-    start(*module);
+  const bool is_lasting = module->is_lasting != 0 || (flags & RTLD_NODELETE) != 0;
+  if (std::exchange(use.opens, use.opens + (is_lasting ? 2 : 1)) == 0) start(*module);
   return module;
 }
 
@@ -119,8 +172,7 @@ int __wrap_dlclose(const void* handle) {
   if (use == nullptr) return fail_with("shared object not open"), -1;
   if (--use->opens > 0) return 0;
   const Module& module = *static_cast<const Module*>(handle);
-  const auto destructors = list_at(module.calls + list_at(module.calls).size() + 1);
-  std::for_each(destructors.rbegin(), destructors.rend(), [](Module::Call destroy) { destroy(); });
+  destroy(module.calls);
   run_exit_handlers(module.handle);
   return 0;
 }

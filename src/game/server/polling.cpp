@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "game/runtime/open_files.hpp"
+#include "game/server/signals.hpp"
 
 namespace tickrec::ingame {
 namespace {
@@ -68,13 +69,15 @@ int __wrap_poll(pollfd* watched, nfds_t count, int timeout_ms) {
   return poll_for({watched, count}, timeout_ns_of(timeout_ms));
 }
 
-// A signal's handler has a thread of its own, so the masks of these two mean nothing.
-int __wrap_ppoll(pollfd* watched, nfds_t count, const timespec* timeout) {
-  return poll_for({watched, count}, timeout_ns_of(timeout));
+int __wrap_ppoll(pollfd* watched, nfds_t count, const timespec* timeout, const sigset_t* mask) {
+  const MaskForWait masked(mask);
+  return masked.result_of(poll_for({watched, count}, timeout_ns_of(timeout)));
 }
 
-int __wrap_pselect(int count, fd_set* in, fd_set* out, fd_set* urgent, const timespec* timeout) {
-  return select_for(count, {in, out, urgent}, timeout_ns_of(timeout));
+int __wrap_pselect(int count, fd_set* in, fd_set* out, fd_set* urgent, const timespec* timeout,
+                   const sigset_t* mask) {
+  const MaskForWait masked(mask);
+  return masked.result_of(select_for(count, {in, out, urgent}, timeout_ns_of(timeout)));
 }
 
 int __wrap_select(int count, fd_set* in, fd_set* out, fd_set* urgent, timeval* timeout) {

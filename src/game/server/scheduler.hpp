@@ -43,7 +43,10 @@ void note_fruitless_poll();
 // No thread ever runs again. Call it in a thread.
 [[noreturn]] void stop_threads();
 
-// Runs the destructors of this thread's thread_local variables, as exit() does first.
+// Runs the destructors of this thread's thread_local variables, as exit() does first. In a signal's
+// handler, also those of the thread that has taken the signal.
 void destroy_thread_locals();
+// Gives those between two offsets their first values again, in every thread.
+void reset_all_thread_locals(uint64_t begin, uint64_t end);
 
 }  // namespace tickrec::ingame

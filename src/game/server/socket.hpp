@@ -28,7 +28,8 @@ class Socket : public Description {
   int set_option(int level, int name, std::string_view value);
   int get_option(int level, int name, std::string& value);
 
-  virtual void begin_step() {}
+  // Wakes those who wait for the next step's room.
+  virtual void end_step() {}
   // `client` is this socket, or one of its peers.
   virtual void take_event(wire::Event /*event*/, uint32_t /*client*/, std::string_view /*data*/) {}
   virtual void take_peer(uint32_t /*client*/, const wire::Peer& /*peer*/) {}

@@ -58,6 +58,40 @@ wire::SocketOption* place_of(wire::SocketSetUp& socket, int level, int name) {
   return found != socket.options.end() ? found : nullptr;
 }
 
+// The option that undoes this one, if it joins a multicast group.
+int undoer_of(const wire::SocketOption& option) {
+  if (option.level == IPPROTO_IP && option.name == IP_ADD_MEMBERSHIP) return IP_DROP_MEMBERSHIP;
+  return option.level == IPPROTO_IPV6 && option.name == IPV6_JOIN_GROUP ? IPV6_LEAVE_GROUP : 0;
+}
+
+// A socket has one value of each option, and a list of the groups that it is in.
+int keep(wire::SocketSetUp& socket, const wire::SocketOption& option) {
+  auto& kept = socket.options;
+  const bool leaves = (option.level == IPPROTO_IP && option.name == IP_DROP_MEMBERSHIP) ||
+                      (option.level == IPPROTO_IPV6 && option.name == IPV6_LEAVE_GROUP);
+  auto* const place = std::ranges::find_if(kept, [&](const wire::SocketOption& other) {
+    if (other.size == 0 || other.level != option.level) return other.size == 0;
+    if (undoer_of(other) == 0) return other.name == option.name;
+    const size_t naming = option.level == IPPROTO_IP ? sizeof(ip_mreq) : sizeof(ipv6_mreq);
+    const size_t group = option.level == IPPROTO_IP ? sizeof(in_addr) : sizeof(in6_addr);
+    const bool is_any_interface = std::ranges::all_of(std::span(option.value).subspan(group),
+                                                      [](char byte) { return byte == 0; });
+    return (other.name == option.name && other.value == option.value) ||
+           (undoer_of(other) == option.name &&
+            std::memcmp(&other.value, &option.value, is_any_interface ? group : naming) == 0);
+  });
+  const bool is_known = place != kept.end() && place->size > 0;
+  if (leaves) {
+    if (!is_known) return -EADDRNOTAVAIL;
+    *std::shift_left(place, kept.end(), 1) = {};
+    return 0;
+  }
+  if (is_known && undoer_of(option) != 0) return -EADDRINUSE;
+  if (place == kept.end()) return refuse("more than 16 options and groups on a socket", ENOBUFS);
+  *place = option;
+  return 0;
+}
+
 int64_t* timeout_of(Socket& socket, int level, int name) {
   if (level == SOL_SOCKET && name == SO_RCVTIMEO) return &socket.read_timeout_ns;
   return level == SOL_SOCKET && name == SO_SNDTIMEO ? &socket.write_timeout_ns : nullptr;
@@ -77,10 +111,9 @@ int Socket::set_option(int level, int name, std::string_view value) {
     return -ENOPROTOOPT;
   wire::SocketOption option{level, name, static_cast<uint32_t>(value.size())};
   if (value.empty() || value.size() > option.value.size()) return -EINVAL;
-  wire::SocketOption* const place = place_of(set_up_, level, name);
-  if (place == nullptr) return refuse("more than 16 options on a socket", ENOBUFS);
   value.copy(option.value.data(), value.size());
-  *place = option;
+  if (const int result = keep(set_up_, option); result < 0) return result;
+  if (is_port()) list_as_port();
   if (is_on_host()) order_host(wire::Order::Kind::kSetOption, id(), {wire::bytes_of(option)});
   return 0;
 }

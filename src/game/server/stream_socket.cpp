@@ -107,7 +107,7 @@ class StreamSocket final : public Socket {
     return state_ == State::kConnected ? remote_ : wire::Address{};
   }
 
-  void begin_step() override {
+  void end_step() override {
     if (!is_stalled_ && room() == 0) note_change();
     sent_in_step_ = 0;
   }

@@ -1,17 +1,17 @@
 """What is recorded is the program that was named, as the dynamic loader would run it."""
 import pytest
 
-from harness import COULD_NOT_RUN, run
+from harness import COULD_NOT_RUN, DIFFERS, run
 
 MAIN = '#include <stdio.h>\nint value(void);\nint main(void) { printf("%d\\n", value()); }'
 SHARED = "$CC -shared rules.o -o librules.so && $CC main.o -L. -lrules $HERE -o server"
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
 
 def shell(servers, script, **sources):
     for name, text in sources.items():
         (servers.folder / f"{name}.c").write_text(text)
-    env = {**servers.env, "CC": "tickrec-cc --server gcc", "HERE": "-Wl,-rpath,$ORIGIN"}
+    env = {**servers.env, "CC": "tickrec-cc --server gcc", "HERE": "-Wl,-rpath,$ORIGIN",
+           "CXX": "tickrec-cc --server g++ -x c++"}
     run("bash", "-ec", script, env=env, cwd=servers.folder)
 
 
@@ -31,8 +31,10 @@ def test_a_rebuilt_library_is_linked_again(servers):
 @pytest.mark.parametrize("link", [
     "$CC main.o rules.o -o server", "$CC main.c rules.c -o server", SHARED,
     "ar rc librules.a rules.o && $CC main.o -L . -lrules -o server",
-    "ar rcT librules.a rules.o && $CC main.o librules.a -o server"],
-    ids=["object", "header", "shared", "archive", "thin"])
+    "ar rcT librules.a rules.o && $CC main.o librules.a -o server",
+    "ar rc librules.a rules.o && $CC main.o -Wl,--start-group,librules.a,--end-group -o server",
+    "ar rc librules.a rules.o && LIBRARY_PATH=. $CC main.o -Xlinker -lrules -o server"],
+    ids=["object", "header", "shared", "archive", "thin", "for the linker", "by a variable"])
 def test_a_copy_never_gets_a_later_builds_code(servers, link):
     make(servers, 1, f"{link}; mkdir copy; shopt -s nullglob; cp server *.so copy")
     make(servers, 2, link)
@@ -61,7 +63,6 @@ def test_a_module_with_the_programs_name_is_kept(servers):
     assert "in the way" in done.stderr and (servers.folder / "server.so").read_bytes() == built
 
 
-@OPEN
 def test_two_libraries_may_link_one_archive(servers):
     make(servers, 1, """ar rc common.a rules.o
          for name in one two; do
@@ -70,3 +71,112 @@ def test_two_libraries_may_link_one_archive(servers):
          done
          $CC main.o -L. -lone -ltwo $HERE -o server""")
     servers.expect_as_plain(servers.folder / "server")
+
+
+def test_an_archive_that_was_not_linked_may_change(servers):
+    make(servers, 1, f"ar rc librules.a rules.o; {SHARED}; ar r librules.a main.o")
+    assert servers.record(servers.folder / "server").stdout == "1\n"
+
+
+@pytest.mark.parametrize("option", ["-fvisibility=hidden", "", "-Wl,-Bsymbolic", "-O2 -flto"])
+def test_two_libraries_have_a_name_in_common(servers, option):
+    shell(servers, f"""for n in 1 2; do
+            $CC -shared {option} -DN=$n -DGET=get$n part.c -o lib$n.so
+          done
+          $CC main.c -L. -l1 -l2 $HERE -o server""",
+          part='int rate(void) { return N; }\n'
+               '__attribute__((visibility("default"))) int GET(void) { return rate(); }',
+          main='#include <stdio.h>\nint get1(void), get2(void);\n'
+               'int main(void) { printf("%d %d\\n", get1(), get2()); }')
+    servers.expect_as_plain(servers.folder / "server")
+
+
+def test_a_library_is_linked_with_its_own_options(servers):
+    shell(servers, """$CC -c weapon.c && ar rc libweapons.a weapon.o
+          $CC -shared rules.c -L. -Wl,--push-state,--whole-archive -lweapons \\
+            -Wl,--pop-state,--wrap=abs,-soname,librules.so,-z,now -fno-builtin -o librules.so
+          $CC -shared weapon.c -o libunused.so
+          $CC main.c -L. -Wl,--as-needed -lrules -lunused $HERE -o server""", main=MAIN,
+          weapon='#include <stdio.h>\n'
+                 '__attribute__((constructor)) static void add(void) { puts("sword"); }',
+          rules="int abs(int); int __wrap_abs(int n) { return 7; } "
+                "int value(void) { return abs(-1); }")
+    assert servers.expect_as_plain(servers.folder / "server").stdout == "sword\n7\n"
+
+
+def test_an_option_that_cannot_be_followed_is_refused(servers):
+    make(servers, 1, SHARED.replace("-shared", "-shared -Wl,-init,value"))
+    done = servers.tickrec("record", "--folder", "sessions", "--", servers.folder / "server",
+                           code=COULD_NOT_RUN, input="")
+    assert "was linked with -init" in done.stderr
+
+
+def test_a_patch_to_a_librarys_constructor_is_seen(servers):
+    def build(start):
+        shell(servers, f"$CC -shared -DSTART={start} rules.c -o librules.so\n"
+              "$CC main.c -L. -lrules $HERE -o server",
+              main="#include <unistd.h>\nint main(void) { usleep(300000); }"
+                   "\nextern int gold; int *purse = &gold;",
+              rules="int gold; __attribute__((constructor)) static void up(void) { gold = START; }")
+    build(1)
+    file = servers.record(servers.folder / "server").file
+    build(2)
+    assert "gold" in servers.tickrec("rerun", file, "--build", "server", code=DIFFERS).stdout
+
+
+SAYS_ITS_END = """
+    #include <pthread.h>
+    #include <stdio.h>
+    #include <stdlib.h>
+    static pthread_t saver;
+    static void* save(void*) { return nullptr; }
+    static struct Global { ~Global() { puts(NAME " global"); } } global;
+    __attribute__((constructor)) static void up() { pthread_create(&saver, 0, save, 0); }
+    __attribute__((destructor)) static void down() { pthread_join(saver, 0); puts(NAME " joins"); }
+"""
+
+
+def test_exit_runs_destructor_functions_in_the_loaders_order(servers):
+    shell(servers, """$CXX -shared '-DNAME="library"' ends.c -o librules.so
+          $CXX '-DNAME="program"' ends.c main.c -L. -Wl,--no-as-needed -lrules $HERE -o server""",
+          ends=SAYS_ITS_END, main="int main() {}")
+    servers.expect_as_plain(servers.folder / "server")
+
+
+OPENS_EACH = """
+    #include <dlfcn.h>
+    #include <stdio.h>
+    #include "shared.c"
+    int main(int count, char** paths) {
+      for (int index = 1; index < count; ++index) {
+        void* const module = dlopen(paths[index], RTLD_NOW);
+        const int result = ((int (*)())dlsym(module, "play"))();
+        dlclose(module);
+        printf("%d %d\\n", result, IN_ENGINE);
+      }
+    }
+"""
+
+
+@pytest.mark.parametrize("compiler", ["g++", "clang++-19"])
+@pytest.mark.parametrize("play, in_engine", [
+    ("N + ++own", "0"), ("N + score()", "0"), ("N + ++of_thread + ++zero_of_thread", "0"),
+    ("++players()", "players()"), ("++players()", "in_library()"), ("++players()", "0")],
+    ids=["global", "archive", "thread-local", "program's", "library's", "inline"])
+def test_modules_of_one_name_are_opened_again(servers, compiler, play, in_engine):
+    shell(servers, f"""CXX="tickrec-cc --server {compiler}"; mkdir 10 20
+          $CC -c score.c && ar rc libscore.a score.o
+          $CXX -shared -x c++ engine.c -o libengine.so
+          for n in 10 20; do
+            $CXX -shared -DN=$n -x c++ game.c -L. -lscore -o $n/game.so
+          done
+          $CXX -x c++ main.c '-DIN_ENGINE={in_engine}' -rdynamic -L. -Wl,--as-needed -lengine \\
+            $HERE -o server""", main=OPENS_EACH,
+          shared="inline int& players() { static int count; return count; } int in_library();",
+          engine='#include "shared.c"\nint in_library() { return players(); }',
+          score="int score(void) { static int frags; return ++frags; }",
+          game='#include "shared.c"\nint own; thread_local int of_thread = 5, zero_of_thread;\n'
+               f'extern "C" int score(); extern "C" int play() {{ return {play}; }}')
+    paths = [servers.folder / f"{n}/game.so" for n in (10, 20)]
+    servers.expect_as_plain(servers.folder / "server", *paths, *paths,
+                            flags=[f"--module={path}" for path in paths])

@@ -27,3 +27,28 @@ def test_exit_destroys_thread_locals_before_globals(servers):
           ~Save() { std::puts(name); }
         } global{"global"};
         int main() { thread_local Save own{"own"}; }"""))
+
+
+def test_so_does_exit_in_a_signals_handler(servers):
+    servers.expect_as_plain(servers.build_text("stopped.cpp", """
+        #include <unistd.h>
+        #include <csignal>
+        #include <cstdio>
+        #include <cstdlib>
+        struct Save { ~Save() { std::puts("saved"); } };
+        int main() {
+          thread_local Save own;
+          std::signal(SIGALRM, [](int) { std::exit(0); });
+          for (alarm(1);;) sleep(1);
+        }"""))
+
+
+def test_quick_exit_runs_its_own_handlers(servers):
+    servers.expect_as_plain(servers.build_text("quick.cpp", """
+        #include <cstdio>
+        #include <cstdlib>
+        int main() {
+          std::atexit([] { std::puts("slow"); });
+          std::at_quick_exit([] { std::puts("saved"), std::fflush(stdout); });
+          std::quick_exit(0);
+        }"""))

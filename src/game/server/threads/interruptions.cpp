@@ -1,17 +1,20 @@
 #include "game/server/threads/interruptions.hpp"
 
+#include <algorithm>
+#include <bit>
 #include <span>
 #include <utility>
 
 #include "game/runtime/thread_slices.hpp"
 #include "game/server/settings.hpp"
+#include "game/server/threads/wide_registers.hpp"
 
 // For switches.S, which counts only the calls on this stack.
 extern "C" {
-TICKREC_OUTSIDE uint64_t tickrec_counted_stack = 0;
-TICKREC_OUTSIDE uint64_t tickrec_counted_stack_bytes = 0;
+TICKREC_OUTSIDE uint64_t tickrec_counted_bottom = 0;
+TICKREC_OUTSIDE uint64_t tickrec_counted_top = 0;
 TICKREC_OUTSIDE int64_t tickrec_calls_left = 0;
-bool tickrec_has_wide_vectors();
+TICKREC_OUTSIDE uint64_t tickrec_spare_word = 0;
 }
 
 namespace tickrec::ingame {
@@ -31,7 +34,9 @@ struct Counts {
   uint32_t background_slices = 0;
   uint32_t foreground_runs = 0;
   int64_t calls_left_at_spin = 0;
-  uint32_t spins = 0;  // In this run.
+  uint32_t spins = 0;  // In this run, as the next two are.
+  uint32_t slices_of_run = 0;
+  uint64_t earlier_digest = 0;
   int real_locks = 0;  // That the running thread has taken in this run.
   bool is_background_over = false;
 };
@@ -50,20 +55,35 @@ bool may_go_on(Thread& thread, ThreadSlice slice) {
     return !counts.is_background_over || !slice.can_stop;
   }
   if (slice.is_first_of_run) return !must_stop(kForegroundRuns, ++counts.foreground_runs, slice);
-  return thread.ends_steps || !must_stop(uint64_t{thread.number} << 32, ++thread.slices, slice);
+  return !must_stop(uint64_t{thread.number} << 32, ++thread.slices, slice);
 }
 
-// An interrupted thread keeps only the low 16 bytes of each vector register. `state` is as xsave
-// wrote it.
-bool are_wide(const uint64_t* state) {
-  uint64_t bits = 0;
-  for (const uint64_t word : std::span(state + 576 / 8, state + VECTOR_BYTES / 8)) bits |= word;
-  return bits != 0;
+// As switches.S has them at the end of a slice.
+struct Registers {
+  std::array<uint64_t, 15> general;
+  const uint64_t* stack;
+};
+
+// Whether the running thread is where it was at an earlier slice of this run, with the same
+// registers and locals. Then it polls. This is Brent's search for a cycle.
+bool has_come_round(const Registers& registers) {
+  constexpr uint64_t kMostWords = 128, kOddFactor = 0x9e3779b97f4a7c15;
+  uint64_t digest = 0;
+  const auto add = [&](uint64_t word) { digest = std::rotl((digest ^ word) * kOddFactor, 29); };
+  for (const uint64_t word : registers.general) add(word);
+  const uint64_t words = (tickrec_counted_top - reinterpret_cast<uint64_t>(registers.stack)) / 8;
+  for (const uint64_t word : std::span(registers.stack, std::min(words, kMostWords))) add(word);
+  if (counts.slices_of_run > 0 && digest == counts.earlier_digest) return true;
+  if (std::has_single_bit(++counts.slices_of_run)) counts.earlier_digest = digest;
+  return false;
 }
 
 }  // namespace
 
-void begin_interruptions() { counts = {.is_background_over = exchange().step == 0}; }
+void begin_interruptions() {
+  counts = {.is_background_over = exchange().step == 0};
+  start_clearing_uppers();
+}
 
 void end_interruptions() {
   for (Thread* thread = first_thread(); thread != nullptr; thread = thread->following()) {
@@ -72,11 +92,11 @@ void end_interruptions() {
 }
 
 bool may_run(Thread& thread, bool time_has_passed) {
-  tickrec_counted_stack = thread.stack.bottom;
-  tickrec_counted_stack_bytes = thread.stack.top - thread.stack.bottom;
+  tickrec_counted_bottom = thread.stack.bottom;
+  tickrec_counted_top = thread.stack.top;
   tickrec_calls_left = kSliceCalls;
   counts.real_locks = 0;
-  counts.spins = 0;
+  counts.spins = counts.slices_of_run = 0;
   return may_go_on(thread,
                    {.is_first_of_run = true, .can_stop = true, .time_has_passed = time_has_passed});
 }
@@ -88,30 +108,36 @@ int note_real_lock(int error, int more) {
 
 extern "C" {
 
-// It runs on the imports' stack.
-bool tickrec_end_slice(const uint64_t* vector_state) {
+// It runs on the imports' stack. The thread that ends steps stops only if it polls.
+bool tickrec_end_slice(const Registers* registers) {
   tickrec_calls_left = kSliceCalls;
-  const bool can_stop = counts.real_locks <= 0 && !are_wide(vector_state);
-  return may_go_on(this_thread(), {.is_first_of_run = false, .can_stop = can_stop});
+  const bool can_stop = counts.real_locks <= 0;
+  Thread& thread = this_thread();
+  if (thread.ends_steps && !thread.is_background()) return !can_stop || !has_come_round(*registers);
+  return may_go_on(thread, {.is_first_of_run = false, .can_stop = can_stop});
 }
 
-bool tickrec_are_vectors_wide(const uint64_t* vector_state) { return are_wide(vector_state); }
-
 // A loop that was mistaken for one ends after a round or two. So only rounds that follow each other
-// with no call between them count.
+// with no call between them count. One that works until nothing changes has more, and must not
+// split a frame. So the thread that ends steps lets time pass only after very many.
 void tickrec_note_spin() {
-  constexpr uint32_t kMostRounds = 64;
+  constexpr uint32_t kMostRounds = 64, kMostRoundsInFrame = 1 << 18;
   if (!is_in_thread()) return;
   if (std::exchange(counts.calls_left_at_spin, tickrec_calls_left) != tickrec_calls_left)
     counts.spins = 0;
-  if (++counts.spins < kMostRounds || counts.real_locks > 0) return;
-  if (tickrec_has_wide_vectors())
-    fail_call(
-        "a thread spins while it has AVX values in registers. Call sched_yield() in that loop");
-  yield();
+  if (++counts.spins % kMostRounds != 0 || counts.real_locks > 0) return;
+  const Thread& thread = this_thread();
+  if (!thread.ends_steps || thread.naps > 0 || is_other_ready_in_foreground()) {
+    keeping_wide_registers(yield);
+  } else if (counts.spins >= kMostRoundsInFrame) {
+    keeping_wide_registers(nap);
+  }
 }
 
-void tickrec_interrupt_thread() { interrupt_thread(); }
+void tickrec_interrupt_thread() {
+  const Thread& thread = this_thread();
+  keeping_wide_registers(thread.ends_steps && !thread.is_background() ? nap : interrupt_thread);
+}
 
 }  // extern "C"
 }  // namespace tickrec::ingame

@@ -125,11 +125,18 @@ extern "C" {
 
 int __wrap_pthread_create(pthread_t* id, const pthread_attr_t* options, void* (*run)(void*),
                           void* argument) {
+  constexpr int kMostWaitsForRoom = 20;
   if (!allocates_in_world()) return __runtime_pthread_create(id, options, run, argument);
   take_turn();
-  Thread* const thread =
-      add_thread(run, argument, options != nullptr ? stack_bytes_in(*options) : 0);
+  const uint64_t stack_bytes = options != nullptr ? stack_bytes_in(*options) : 0;
+  Thread* thread = add_thread(run, argument, stack_bytes);
+  // Threads that have not had a turn may be about to end.
+  for (int tries = 0; thread == nullptr && tries < kMostWaitsForRoom && is_in_thread(); ++tries) {
+    wait({.deadline_ns = now_ns() + 1, .call = "pthread_create", .is_for_lock = true});
+    thread = add_thread(run, argument, stack_bytes);
+  }
   if (thread == nullptr) return EAGAIN;
+  thread->signals.blocked = this_thread().signals.blocked;
   int detach_state = PTHREAD_CREATE_JOINABLE;
   if (options != nullptr) pthread_attr_getdetachstate(options, &detach_state);
   thread->is_detached = detach_state == PTHREAD_CREATE_DETACHED;

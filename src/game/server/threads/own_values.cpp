@@ -6,6 +6,7 @@
 #include <cstring>
 #include <utility>
 
+#include "game/runtime/thread_locals.hpp"
 #include "game/server/threads/thread.hpp"
 
 extern "C" int __runtime___cxa_thread_atexit(void (*destroy)(void*), void* object, void* library);
@@ -58,20 +59,32 @@ bool destroy_values_once(Thread& thread) {
   return has_destroyed;
 }
 
-}  // namespace
-
-void destroy_thread_locals() {
-  Thread& thread = this_thread();
-  while (Destructor* const latest = thread.destructors) {
-    thread.destructors = latest->earlier;
+// Another thread may end while a destructor waits.
+void destroy_locals_of(uint32_t number) {
+  for (Thread* thread = thread_numbered(number);
+       thread != nullptr && thread->destructors != nullptr; thread = thread_numbered(number)) {
+    Destructor* const latest = std::exchange(thread->destructors, thread->destructors->earlier);
     latest->destroy(latest->object);
     release_in_world(latest);
   }
 }
 
+}  // namespace
+
+void destroy_thread_locals() {
+  destroy_locals_of(this_thread().number);
+  destroy_locals_of(this_thread().signals.stands_for);
+}
+
+void reset_all_thread_locals(uint64_t begin, uint64_t end) {
+  for (const Thread* thread = first_thread(); thread != nullptr; thread = thread->following())
+    reset_thread_locals(thread->thread_locals, begin, end);
+  for (char* const set : thread_local_sets) reset_thread_locals(set, begin, end);
+}
+
 void destroy_own_values() {
-  destroy_thread_locals();
   Thread& thread = this_thread();
+  destroy_locals_of(thread.number);
   for (int round = 0; round < PTHREAD_DESTRUCTOR_ITERATIONS; ++round) {
     if (!destroy_values_once(thread)) break;
   }

@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "game/runtime/thread_locals.hpp"
 #include "game/server/settings.hpp"
 #include "game/server/threads/deadlocks.hpp"
 #include "game/server/threads/interruptions.hpp"
@@ -12,8 +13,6 @@
 #include "game/server/threads/stacks.hpp"
 #include "game/server/threads/thread.hpp"
 #include "tickrec/server.h"
-
-extern char* thread_local_sets[];
 
 extern "C" {
 tickrec::ingame::ThreadRecord* tickrec_threads = nullptr;
@@ -184,18 +183,12 @@ extern "C" [[gnu::noinline]] void tickrec_run_threads() {
   }
 }
 
-// A thread that keeps looking, and never waits, is waiting all the same. Its naps grow longer, so
-// that it costs little, but start short, so that it is not late for a time that is near.
+// A thread that keeps looking, and never waits, is waiting all the same.
 void note_restlessness(uint32_t at_first, uint32_t once_napping) {
-  constexpr uint32_t kMost = 10'000, kNapsOfEachLength = 4, kMostDoublings = 4;
+  constexpr uint32_t kMost = 10'000;
   if (!is_in_thread()) return;
-  Thread& thread = *tickrec_running_thread;
-  progress.restlessness += thread.naps == 0 ? at_first : once_napping;
-  if (progress.restlessness < kMost) return;
-  const uint32_t naps = std::min(thread.naps + 1, kNapsOfEachLength * kMostDoublings);
-  wait({.deadline_ns = now_ns() + (kShortestWaitNs << (naps / kNapsOfEachLength)),
-        .call = "a busy loop"});
-  thread.naps = naps;
+  progress.restlessness += tickrec_running_thread->naps == 0 ? at_first : once_napping;
+  if (progress.restlessness >= kMost) nap();
 }
 
 }  // namespace
@@ -329,6 +322,24 @@ void yield() {
   leave_thread(State::kReady);
   progress.restlessness = restlessness;
   note_fruitless_poll();
+}
+
+// Naps grow longer, so that polling costs little, but start short, so that it is not late for a
+// time that is near.
+void nap() {
+  constexpr uint32_t kNapsOfEachLength = 4, kMostDoublings = 4;
+  Thread& thread = *tickrec_running_thread;
+  const uint32_t naps = std::min(thread.naps + 1, kNapsOfEachLength * kMostDoublings);
+  wait({.deadline_ns = now_ns() + (kShortestWaitNs << (naps / kNapsOfEachLength)),
+        .call = "a busy loop"});
+  thread.naps = naps;
+}
+
+bool is_other_ready_in_foreground() {
+  const auto is_other = [](const Thread& thread) {
+    return &thread != tickrec_running_thread && thread.is_ready() && !thread.is_background();
+  };
+  return first_by(is_other, turn_of) != nullptr;
 }
 
 void yield_to_foreground() {

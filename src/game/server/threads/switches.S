@@ -29,6 +29,7 @@
   xor %edx, %edx
   pxor %xmm0, %xmm0
   pxor %xmm1, %xmm1
+  clear_vector_uppers
   clear_scratch_registers
   ret
   end tickrec_switch_stack
@@ -42,13 +43,15 @@
 
   .macro each_argument action
   .set offset, 0
-  .irp argument, rdi, rsi, rdx, rcx, r8, r9, rax, r10
+  .irp argument, rdi, rsi, rdx, rcx, r8, r9, rax, r10, r11
   \action %\argument, offset(%rsp)
   .set offset, offset + 8
   .endr
   .endm
 
+// It starts with a Registers (interruptions.cpp).
 #define SLICE_FRAME_BYTES (128 + VECTOR_BYTES)
+#define SLICE_STACK 120
 
 // Leaves their address in %rdi.
   .macro save_vectors
@@ -63,44 +66,62 @@
   lea 128(%rsp), %rdi
   .endm
 
-// Each function of a server calls this first. It keeps every register that may hold an argument.
-// Unless the thread is interrupted, it leaves no trace of where a slice ended.
+  .macro each_vector move, at
+  .irp number, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
+  .ifc \move, save
+  movups %xmm\number, \at + 16 * \number(%rsp)
+  .else
+  movups \at + 16 * \number(%rsp), %xmm\number
+  .endif
+  .endr
+  .endm
+
+// Each function of a server calls this first. It keeps every register, since a compiler that knows
+// the function may keep a value in any. Unless the thread is interrupted, it leaves no trace of
+// where a slice ended.
   .globl tickrec_count_call
   .hidden tickrec_count_call
   function __wrap___fentry__
 tickrec_count_call:
-  mov %rsp, %r11
-  sub tickrec_counted_stack(%rip), %r11
-  cmp tickrec_counted_stack_bytes(%rip), %r11
-  mov $0, %r11d
+  cmp tickrec_counted_bottom(%rip), %rsp
+  jb 1f
+  cmp tickrec_counted_top(%rip), %rsp
   jae 1f
-  cmp %r11d, tickrec_lanes + LANE_OUTSIDE_DEPTH(%rip)
+  cmpl $0, tickrec_lanes + LANE_OUTSIDE_DEPTH(%rip)
   jne 1f
   decq tickrec_calls_left(%rip)
   js 2f
 1:
   ret
 2:
+  xchg %r11, tickrec_spare_word(%rip)
   mov %rsp, %r11
   .cfi_def_cfa_register %r11
   movabs $IMPORT_STACK_TOP - SLICE_FRAME_BYTES, %rsp
-  mov %r11, 64(%rsp)
-  .cfi_escape 0x0f, 6, 0x77, 0xc0, 0, 0x06, 0x23, 8  // The caller's frame is at [%rsp + 64] + 8.
+  mov %r11, SLICE_STACK(%rsp)
+  .cfi_escape 0x0f, 6, 0x77, 0xf8, 0, 0x06, 0x23, 8  // The caller's frame is at [%rsp + 120] + 8.
+  mov tickrec_spare_word(%rip), %r11
   each_argument mov
+  .irp kept, rbx, rbp, r12, r13, r14, r15
+  mov %\kept, offset(%rsp)
+  .set offset, offset + 8
+  .endr
   save_vectors
+  mov %rsp, %rdi
   call tickrec_end_slice
-  mov %al, 72(%rsp)
+  mov %al, tickrec_spare_word(%rip)
   xor %edx, %edx
   mov $VECTOR_PARTS, %eax
   xrstor 128(%rsp)
   each_argument load
-  xor %r11d, %r11d
-  cmpb $0, 72(%rsp)
-  mov 64(%rsp), %rsp
+  cmpb $0, tickrec_spare_word(%rip)
+  mov SLICE_STACK(%rsp), %rsp
   .cfi_def_cfa %rsp, 8
   je tickrec_interrupted
   ret
   end __wrap___fentry__
+
+#define KEPT_BYTES (80 + 16 * 16)
 
   function tickrec_interrupted
   push %rbp
@@ -108,23 +129,20 @@ tickrec_count_call:
   .cfi_rel_offset %rbp, 0
   mov %rsp, %rbp
   .cfi_def_cfa_register %rbp
-  sub $64 + 8 * 16, %rsp
+  sub $KEPT_BYTES, %rsp
   each_argument mov
-  .set offset, -16 - 64 - 8 * 16
+  movq $0, offset(%rsp)
+  .set offset, -16 - KEPT_BYTES
   .irp argument, rdi, rsi, rdx, rcx, r8, r9
   .cfi_offset %\argument, offset
   .set offset, offset + 8
   .endr
-  .irp number, 0, 1, 2, 3, 4, 5, 6, 7
-  movups %xmm\number, 64 + 16 * \number(%rsp)
-  .endr
+  each_vector save, 80
   and $-16, %rsp
   call tickrec_interrupt_thread
-  lea -64 - 8 * 16(%rbp), %rsp
+  lea -KEPT_BYTES(%rbp), %rsp
   each_argument load
-  .irp number, 0, 1, 2, 3, 4, 5, 6, 7
-  movups 64 + 16 * \number(%rsp), %xmm\number
-  .endr
+  each_vector load, 80
   leave
   .cfi_def_cfa %rsp, 8
   ret
@@ -156,15 +174,11 @@ tickrec_count_call:
   .set offset, offset - 8
   .endr
   sub $16 * 16, %rsp
-  .irp number, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
-  movups %xmm\number, 16 * \number(%rsp)
-  .endr
+  each_vector save, 0
   and $-16, %rsp
   call tickrec_note_spin
   lea -9 * 8 - 16 * 16(%rbp), %rsp
-  .irp number, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
-  movups 16 * \number(%rsp), %xmm\number
-  .endr
+  each_vector load, 0
   add $16 * 16, %rsp
   .irp kept, r11, r10, r9, r8, rdi, rsi, rdx, rcx, rax
   pop %\kept
@@ -178,22 +192,22 @@ tickrec_count_call:
   ret
   end tickrec_count_spin
 
-// bool tickrec_has_wide_vectors(), for a thread. What depends on the processor stays off its stack.
-  function tickrec_has_wide_vectors
+// int tickrec_vector_bytes(), for a thread. What depends on the processor stays off its stack.
+  function tickrec_vector_bytes
   .cfi_undefined %rip
   mov %rsp, %rax
   movabs $IMPORT_STACK_TOP - SLICE_FRAME_BYTES, %rsp
   mov %rax, 64(%rsp)
   save_vectors
-  call tickrec_are_vectors_wide
+  call tickrec_vector_bytes_in
   mov 64(%rsp), %rsp
-  movzbl %al, %eax
+  mov %eax, %eax
   xor %edx, %edx
   pxor %xmm0, %xmm0
   pxor %xmm1, %xmm1
   clear_scratch_registers
   ret
-  end tickrec_has_wide_vectors
+  end tickrec_vector_bytes
 
 // Stubs are made after the link, which must keep what they call.
   .section .data.rel.ro.tickrec_spin_counter, "awR", @progbits

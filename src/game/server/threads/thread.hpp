@@ -17,6 +17,17 @@ namespace tickrec::ingame {
 
 constexpr int64_t kSecondNs = 1'000'000'000;
 
+// A thread's part of signals.cpp. Each set is the first word of a sigset_t.
+struct ThreadSignals {
+  uint64_t blocked;
+  uint64_t pending;       // Those that were sent to this thread alone.
+  uint32_t stands_for;    // The number of the thread whose handler it runs, or 0.
+  bool is_stand_in;       // The server did not make it, so it is sent none.
+  bool is_interruptible;  // It is in park_until_signal().
+  bool may_restart;
+  bool is_interrupted;
+};
+
 // A pthread_t is the address of one.
 struct Thread : ThreadRecord {
   // ---- The scheduler's ----
@@ -27,7 +38,7 @@ struct Thread : ThreadRecord {
   Waker waker;
   bool was_woken;
   bool waits_for_lock;
-  bool ends_steps;            // It has called tickrec_end_step(), so it is never interrupted.
+  bool ends_steps;            // It has called tickrec_end_step(), so it stops only if it waits.
   bool is_always_background;  // It has asked to be.
   uint32_t interruptions;     // Since it last ran out of work. With any, it is in the background.
   uint32_t slices;            // That it has run in the foreground of this step.
@@ -45,6 +56,7 @@ struct Thread : ThreadRecord {
   struct Cleanup* cleanups;
   struct Destructor* destructors;  // Of its thread_local variables, the latest first.
   uint32_t value_count;
+  ThreadSignals signals;
 
   // ---- What it has set, only to be given back ----
   int policy;
@@ -86,6 +98,9 @@ int wake(const void* key, int most);
 void wake_thread(Thread& thread);
 // Lets the other threads that are ready run first.
 void yield();
+// For a thread that polls: it sleeps a little, and longer each time.
+void nap();
+bool is_other_ready_in_foreground();
 // For a thread that has released a lock: one in the background gives way to those that it woke.
 void yield_to_foreground();
 // As note_fruitless_poll(), but it takes many more.

@@ -1,0 +1,143 @@
+"""The hooks that switch a server's threads keep its registers, and let each thread run."""
+from pathlib import Path
+
+import pytest
+
+HEAD = """
+    #include <tickrec/background.h>
+    #include <tickrec/server.h>
+    #include <sys/file.h>
+    #include <unistd.h>
+    #include <atomic>
+    #include <cstdio>
+    #include <mutex>
+    #include <thread>
+    std::atomic<bool> ready;
+"""
+NEEDS_AVX = pytest.mark.skipif("avx2" not in Path("/proc/cpuinfo").read_text(), reason="no AVX2")
+
+
+def expect_as_plain(servers, text, *options):
+    return servers.expect_as_plain(servers.build_text("server.cpp", HEAD + text, *options))
+
+
+def test_a_call_keeps_the_registers_that_its_function_leaves_alone(servers):
+    sums = range(12)
+    expect_as_plain(servers, f"""
+        #pragma GCC optimize("O3")
+        [[gnu::noinline]] static unsigned long mix(unsigned long x) {{ return x * 31 + 7; }}
+        volatile int rounds = 100000;
+        int main() {{
+          unsigned long {", ".join(f"s{n} = {n}" for n in sums)};
+          for (int left = rounds; left > 0; --left) {{
+            {" ".join(f"s{n} += mix(s{(n + 1) % len(sums)});" for n in sums)}
+          }}
+          printf("%lu\\n", {" ^ ".join(f"s{n}" for n in sums)});
+        }}""", "-O2")
+
+
+@pytest.mark.parametrize("value, options", [
+    ("long double", []),
+    pytest.param("double __attribute__((vector_size(32)))", ["-mavx2"], marks=NEEDS_AVX)])
+def test_threads_keep_their_numbers_while_they_spin(servers, value, options):
+    expect_as_plain(servers, f"""
+        typedef {value} Value;
+        volatile bool go;
+        volatile double seeds[] = {{2, 3}};
+        Value results[2];
+        void work(int which) {{
+          Value value = Value{{}} + seeds[which];
+          asm volatile("" : "+{"x" if options else "t"}"(value));
+          while (!go) continue;
+          results[which] = value * value;
+        }}
+        int main() {{
+          std::thread one(work, 0), two(work, 1);
+          usleep(200000), go = true;
+          one.join(), two.join();
+          for (const Value& result : results)
+            printf("%g\\n", (double)result{"[3]" if options else ""});
+        }}""", "-O2", *options)
+
+
+@NEEDS_AVX
+def test_a_background_thread_that_has_used_avx_is_interrupted(servers):
+    expect_as_plain(servers, """
+        typedef float Wide __attribute__((vector_size(32)));
+        Wide heights;
+        unsigned noise;
+        [[gnu::noinline]] unsigned mix(unsigned x) { return x * 31 + 7; }
+        int main() {
+          std::thread planner([] {
+            tickrec_work_in_background();
+            for (heights += 1; !ready;) noise = mix(noise);
+          });
+          usleep(200000), ready = true;
+          planner.join();
+          puts("played");
+        }""", "-mavx2")
+
+
+@pytest.mark.parametrize("wait, option", [
+    ("while (!ready) continue;", "-O0"), ("while (!ready) continue;", "-O2"),
+    ("for (bool seen = false; !seen;) { std::lock_guard held(mutex); seen = ready; }", "-O2")])
+def test_the_thread_that_ends_steps_may_poll(servers, wait, option):
+    expect_as_plain(servers, f"""
+        std::mutex mutex;
+        int main() {{
+          for (int frame = 0; frame < 3; ++frame) {{
+            tickrec_end_step();
+            ready = false;
+            std::jthread worker([] {{ usleep(50000), ready = true; }});
+            {wait}
+          }}
+          puts("played");
+        }}""", option)
+
+
+def test_a_loop_that_works_until_nothing_changes_splits_no_frame(servers):
+    done = servers.record(servers.build_text("server.cpp", HEAD + """
+        #include <chrono>
+        int cells[300];
+        [[gnu::noinline]] void sort() {
+          for (bool changed = true; changed;) {
+            changed = false;
+            for (int at = 1; at < 300; ++at) {
+              if (cells[at - 1] > cells[at]) std::swap(cells[at - 1], cells[at]), changed = true;
+            }
+          }
+        }
+        int main() {
+          tickrec_end_step();
+          const auto start = std::chrono::steady_clock::now();
+          for (int round = 0; round < 100; ++round) {
+            for (int at = 0; at < 300; ++at) cells[at] = -at;
+            sort();
+          }
+          printf("%d\\n", std::chrono::steady_clock::now() == start);
+        }""", "-O2"))
+    assert done.stdout == "1\n"
+
+
+def test_more_short_threads_may_start_than_can_be_alive(servers):
+    expect_as_plain(servers, """
+        std::atomic<int> done;
+        int main() {
+          for (int task = 0; task < 600; ++task) std::thread([] { ++done; }).detach();
+          while (done < 600) usleep(1000);
+          puts("done");
+        }""")
+
+
+@pytest.mark.parametrize("take, give", [
+    ("flock(file, LOCK_EX)", "flock(file, LOCK_UN)"), ("flockfile(stdout)", "funlockfile(stdout)"),
+    ("struct flock all{F_WRLCK}; fcntl(file, F_OFD_SETLKW, &all)", "close(file)")])
+def test_a_lock_on_a_file_keeps_out_only_the_thread_that_wants_it(servers, take, give):
+    expect_as_plain(servers, f"""
+        void save() {{
+          const int file = open("save", O_RDWR | O_CREAT, 0600);
+          {take};
+          printf("begins, "), usleep(50000), puts("ends");
+          {give};
+        }}
+        int main() {{ std::jthread one(save), two(save); }}""")

@@ -1,0 +1,138 @@
+"""No byte that a recorded server's socket has accepted is dropped, or sent to a stranger."""
+import re
+import socket
+
+from harness import wait_until
+from ports import free_ports
+from servers import session_in
+
+HEAD = """
+    #include <arpa/inet.h>
+    #include <errno.h>
+    #include <poll.h>
+    #include <stdio.h>
+    #include <stdlib.h>
+    #include <unistd.h>
+    #include <thread>
+    char bytes[60000];
+    sockaddr_in here{AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    sockaddr* const address = (sockaddr*)&here;
+    socklen_t size = sizeof here;
+    int open_port(int type) {
+      const int port = socket(AF_INET, type, 0);
+      if (bind(port, address, size) != 0) exit(9);
+      getsockname(port, address, &size);
+      listen(port, 1);
+      setvbuf(stdout, nullptr, _IOLBF, 0);
+      return port;
+    }
+    int first_client() {
+      const int port = open_port(SOCK_STREAM);
+      printf("port %d\\n", ntohs(here.sin_port));
+      return accept(port, nullptr, nullptr);
+    }
+"""
+
+
+def build(servers, text):
+    return servers.build_text("server.cpp", HEAD + text)
+
+
+def number_after(word, server):
+    return int(wait_until(lambda: re.search(rf"{word} (\d+)\n", server.output.read_text()),
+                          f"it prints {word}")[1])
+
+
+def test_exit_waits_for_a_client_that_has_paused(servers):
+    server = servers.start_recording(build(servers, """
+        int main() {
+          const int client = first_client();
+          long sent = 0;
+          for (pollfd room{client, POLLOUT}; poll(&room, 1, 200) > 0;)
+            sent += send(client, bytes, sizeof bytes, MSG_DONTWAIT);
+          printf("sent %ld\\n", sent);
+        }"""))
+    with socket.create_connection(("127.0.0.1", number_after("port", server))) as client:
+        wait_until(lambda: "last bytes" in server.log.read_text()
+                   or server.process.poll() is not None, "it has exited")
+        assert len(client.makefile("rb").read()) == number_after("sent", server)
+    assert server.wait() == 0
+
+
+def test_a_peek_waits_for_all_that_it_asks(servers):
+    servers.expect_as_plain(build(servers, """
+        int main() {
+          const int port = open_port(SOCK_STREAM), out = socket(AF_INET, SOCK_STREAM, 0);
+          connect(out, address, size);
+          const int in = accept(port, nullptr, nullptr);
+          std::jthread sender([=] {
+            send(out, "abc", 3, 0), usleep(200000), send(out, "defgh", 5, 0), close(out);
+          });
+          printf("%zd\\n", recv(in, bytes, 8, MSG_PEEK | MSG_WAITALL));
+          printf("%zd\\n", recv(in, bytes, 9, MSG_PEEK | MSG_WAITALL));
+        }"""))
+
+
+def test_a_socket_is_in_each_group_that_it_has_joined(servers):
+    servers.expect_as_plain(build(servers, """
+        int main() {
+          const int in = socket(AF_INET, SOCK_DGRAM, 0), out = socket(AF_INET, SOCK_DGRAM, 0);
+          const in_addr loopback = here.sin_addr;
+          const auto change = [&](int option, int group) {
+            const ip_mreq request{{htonl(0xeffe0000 + group)}, loopback};
+            const int result = setsockopt(in, IPPROTO_IP, option, &request, sizeof request);
+            printf("%d\\n", result == 0 ? 0 : errno);
+          };
+          for (int group : {1, 2, 3, 2}) change(IP_ADD_MEMBERSHIP, group);
+          for (int group : {2, 2}) change(IP_DROP_MEMBERSHIP, group);
+          here.sin_addr = {};
+          bind(in, address, size), getsockname(in, address, &size);
+          setsockopt(out, IPPROTO_IP, IP_MULTICAST_IF, &loopback, sizeof loopback);
+          for (char group : {1, 3}) {
+            here.sin_addr = {htonl(0xeffe0000 + group)};
+            sendto(out, &group, 1, 0, address, size);
+            pollfd mail{in, POLLIN};
+            if (poll(&mail, 1, 5000) > 0 && recv(in, bytes, 1, 0)) printf("heard %d\\n", *bytes);
+          }
+        }"""))
+
+
+def test_a_world_is_restored_after_a_step_that_filled_its_output(servers):
+    done = servers.record(build(servers, """
+        int main() {
+          const int port = open_port(SOCK_DGRAM), sink = socket(AF_INET, SOCK_DGRAM, 0);
+          here.sin_port = 0;
+          bind(sink, address, size), getsockname(sink, address, &size);
+          connect(sink, address, size);  // So it hears only itself.
+          for (int count = 0; count < 1200; ++count)
+            sendto(port, bytes, sizeof bytes, 0, address, size);
+        }"""))
+    servers.expect_exact(done.file)
+
+
+def test_no_socket_of_a_take_over_sends_to_an_old_client(servers):
+    port = free_ports()
+    live = servers.start_recording(build(servers, """
+        int main(int, char** words) {
+          here.sin_port = htons(atoi(words[1]));
+          const int in = open_port(SOCK_DGRAM), out = socket(AF_INET, SOCK_DGRAM, 0);
+          printf("port %d\\n", ntohs(here.sin_port));
+          recvfrom(in, bytes, 1, 0, address, &size);
+          for (int frame = 0;; ++frame) {
+            sendto(out, "s", 1, 0, address, size), usleep(33000);
+            printf("frame %d\\n", frame);
+          }
+        }"""), port)
+    with socket.socket(type=socket.SOCK_DGRAM) as player:
+        player.bind(("127.0.0.1", port + 1))
+        player.sendto(b"h", ("127.0.0.1", number_after("port", live)))
+        wait_until(lambda: "frame 5" in live.output.read_text(), "it has played")
+        live.stop()
+    with socket.socket(type=socket.SOCK_DGRAM) as player:
+        player.bind(("127.0.0.1", port + 1))
+        taken = servers.start("rerun", session_in(live.folder), "--to", 3, "--take-over", "--trust",
+                              "--", "tickrec", "record", "--folder", "sessions")
+        wait_until(lambda: "frame 20" in taken.output.read_text(), "it has played on")
+        taken.stop()
+        player.sendto(b"mine", player.getsockname())
+        assert player.recv(9) == b"mine"
