@@ -162,7 +162,9 @@ void* stand_in_for_takers(void* /*unused*/) {
     const uint32_t thread = own_signals().stands_for = taker->number;
     const int number = take_pending(taker->signals, allowed_in(taker->signals));
     const bool restarts = (signal_actions.at(number).sa_flags & SA_RESTART) != 0;
-    if (!act_on(number, false) || (taker = thread_numbered(thread)) == nullptr) continue;
+    const bool was_handled = act_on(number, false);
+    taker = thread_numbered(thread);
+    if (!was_handled || taker == nullptr) continue;
     if (!taker->signals.is_interruptible || (restarts && taker->signals.may_restart)) continue;
     taker->signals.is_interrupted = true;
     wake_thread(*taker);
