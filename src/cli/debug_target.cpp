@@ -1,5 +1,7 @@
 #include "cli/debug_target.hpp"
 
+#include "rerun/causes/shown_build.hpp"
+
 namespace tickrec::cli {
 
 void DebugTarget::declare_build(Arguments& arguments) {
@@ -14,7 +16,9 @@ std::unique_ptr<rerun::Seeker> DebugTarget::seeker(Context& context, rerun::Reco
   play.cache = cache_folder(context);
   auto seeker = rerun::despite_interruptions([&] {
     if (!play.patched) return rerun::seeker_for(recording, play, nullptr);
-    const rerun::PatchRun patch = rerun::start_to_show(recording, play);
+    rerun::Trial whole = play;
+    whole.steps.first = rerun::patch_start(recording, choice, steps);
+    const rerun::PatchRun patch = rerun::start_to_show(recording, whole);
     if (!patch.start)
       fail(Cause::kRefused, "that build cannot play these steps.\n{}",
            rerun::to_text(patch.report));

@@ -38,6 +38,7 @@ struct Diff {
     const auto recording = target.open(context);
     if (const Step finished = recording->finished_steps(target.choice).last; finished < steps.last)
       fail(Cause::kNotFound, "the last step that the room finished is {}", finished);
+    target.choice.from.reset();  // It is not where a patch takes over.
     rerun::ShownBuild build = target.shown(*recording, steps);
     const auto world_of = [&](Step step) {
       return rerun::despite_interruptions(

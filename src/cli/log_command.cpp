@@ -71,6 +71,7 @@ struct Log {
                       {"last_step", end.step.number()},
                       {"hits", lines},
                       {"reached_limit", end.is_cut},
+                      {"exact", !end.is_optimised},
                       {"stopped", end.failure.empty() ? Json() : Json(end.failure)},
                       {"unverified_steps", rerun::to_json(unverified)}});
       return end.failure.empty() ? Exit::kOk : Exit::kDiffers;
@@ -78,9 +79,14 @@ struct Log {
     if (end.line != request.line)
       fmt::print("Line {} has no code, so this is of line {}.\n", request.line, end.line);
     if (count == 0 && !end.is_cut) {
-      fmt::print("The line did not run in steps {} to {}{}.\n", played.first, end.step,
+      fmt::print("The line {} in steps {} to {}{}.\n",
+                 end.is_optimised ? "was not seen to run" : "did not run", played.first, end.step,
                  request.condition.empty() ? "" : " with that condition true");
     }
+    if (end.is_optimised)
+      fmt::print(
+          "This code is optimised, so runs may be missing or false. Give --build an -O0 build for "
+          "exact ones.\n");
     if (end.is_cut) fmt::print("There is more, from step {}; raise --limit to see it.\n", end.step);
     if (!end.failure.empty()) fmt::print("The re-run ends here: {}.\n", end.failure);
     fmt::print("{}", rerun::unverified_lines(unverified));

@@ -62,6 +62,9 @@ void check_homeless(const Placement& placement, const Changes& changes, PieceId 
         {Reason::kNewGlobal, name,
          fmt::format("the patch adds the global {}, and sets it up as the world is created", name),
          "Give it a constant first value or make it a function's static, and add --afresh."});
+  } else if (symbols.front()->name == types::kRandSymbol && !afresh) {
+    findings.obstacles.push_back(
+        new_global("that rand() keeps"));  // It lacks the patch's earlier draws.
   } else if (types::is_librarys(*symbols.front())) {
     if (has_same_runtime(placement)) return;
     findings.obstacles.push_back(

@@ -173,6 +173,15 @@ void check_records(const Catalogue& before, const Catalogue& after, Shapes& shap
     }
     if (found) changed.emplace(name, *found);
   }
+  // Namesakes of one shape count as one, so the patch may have changed only some of them.
+  for (const auto& [name, type] : after.records()) {
+    Difference found;
+    for (auto [next, end] = before.records().equal_range(name); next != end; ++next) {
+      found = shapes.between(*next->second, *type);
+      if (!found) break;
+    }
+    if (found) changed.emplace(name, *found);
+  }
   // A template's instance is not worth naming beside its argument.
   for (const auto& [name, difference] : changed) {
     const std::string_view arguments = name.substr(std::min(name.find('<'), name.size()));
@@ -272,6 +281,46 @@ void check_symbols(const Placement& placement, Shapes& shapes, Findings& finding
   }
 }
 
+// Whether it is a template's instance for a lambda of that function, and so may use its captures.
+bool is_made_for_a_lambda_of(const elf::Symbol& symbol, std::string_view function) {
+  function = function.substr(0, function.find('<'));
+  if (!function.empty() && !function.starts_with("operator") &&
+      symbol.name.find(fmt::format("{}{}", function.size(), function)) == BytesView::npos)
+    return false;
+  const std::string name = elf::demangle(symbol.name.substr(0, symbol.name.find('.')));
+  int depth = 0;
+  for (std::string_view rest = name; !rest.empty(); rest.remove_prefix(1)) {
+    depth += rest[0] == '<' ? 1 : rest[0] == '>' ? -1 : 0;
+    if (depth > 0 && (rest.starts_with("{lambda") || rest.starts_with("$_"))) return true;
+  }
+  return false;
+}
+
+// A game's own delegate keeps a lambda as bytes, beside a pointer to code that is made for it.
+void check_closures(const Placement& placement, Shapes& shapes, Findings& findings) {
+  const Catalogue& before = placement.recorded().program().types();
+  const Catalogue& after = placement.patch().program().types();
+  std::map<std::string_view, std::string> changed;
+  for (const auto& [function, closure] : before.closures()) {
+    Difference found;
+    for (const auto& [its_function, other] : after.closures()) {
+      // Either build may have lost the function's name.
+      if (its_function != function && !its_function.empty() && !function.empty()) continue;
+      found = shapes.between(*closure, *other);
+      if (!found) break;
+    }
+    if (found && !closure->fields.empty()) changed.emplace(function, *found);
+  }
+  for (const auto& [function, difference] : changed) {
+    for (const elf::Symbol& old : placement.recorded().file().symbols()) {
+      if (old.kind == elf::Symbol::Kind::kFunction && before.callable_of(old) == nullptr &&
+          is_made_for_a_lambda_of(old, function))
+        findings.if_pointed_to.push_back(
+            {old.address, 1, other_layout("what a stored lambda captures", difference)});
+    }
+  }
+}
+
 }  // namespace
 
 void check_layouts(const Placement& placement, Findings& findings) {
@@ -289,6 +338,7 @@ void check_layouts(const Placement& placement, Findings& findings) {
   check_records(before, after, shapes, findings);
   check_unnamed_enums(before, after, findings);
   check_symbols(placement, shapes, findings);
+  check_closures(placement, shapes, findings);
   if (before.root() == nullptr || after.root() == nullptr) return;
   if (const Difference found = shapes.between_uses(*before.root(), *after.root()))
     findings.obstacles.push_back(other_layout("the world's root", *found));

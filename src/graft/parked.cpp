@@ -23,6 +23,20 @@ Obstacle parked_in(const elf::Symbol& function, std::string_view waiter) {
           "Make the change in a function that does not wait, and that is not inlined into one."};
 }
 
+// A call that waits cannot go on in changed code. It may also keep a constant in a register.
+bool is_outdated(const Placement& placement, const elf::Symbol& function) {
+  if (!placement.kept().overlaps(function.address + function.size - 1)) return true;
+  const Patch& patch = placement.patch();
+  const elf::Symbol* const patched = placement.counterparts().of(function);
+  const std::optional<PieceId> id =
+      patched != nullptr ? patch.piece_at(patched->address) : std::nullopt;
+  return id && !elf::is_runtimes(function) &&
+         std::ranges::any_of(patch.references_in(*id), [&](const elf::Reference& one) {
+           return patch.region(one.target) == Region::kConstants &&
+                  placement.is_changed(one.target);
+         });
+}
+
 bool follows_a_call(const Build& build, uint64_t address) {
   constexpr uint64_t kLongestCallBytes = 7;
   const BytesView code = build.bytes(address - kLongestCallBytes, kLongestCallBytes);
@@ -83,7 +97,7 @@ void add_parked_threads(const Placement& placement, BytesView bytes,
         functions.insert(recorded.file().symbol_at(word - 1));
     }
     for (const elf::Symbol* const function : functions) {
-      if (function != nullptr && !placement.kept().overlaps(function->address + function->size - 1))
+      if (function != nullptr && is_outdated(placement, *function))
         obstacles.push_back(parked_in(*function, "thread"));
     }
   }
@@ -115,8 +129,7 @@ std::vector<Obstacle> parked_fibres(const Placement& placement, BytesView world)
   for (const uint64_t address : fibres_returns(recorded, world)) {
     const elf::Symbol* const function = recorded.file().symbol_at(address - 1);
     if (function == nullptr || address == function->address + function->size ||
-        !follows_a_call(recorded, address) ||
-        placement.kept().overlaps(function->address + function->size - 1))
+        !follows_a_call(recorded, address) || !is_outdated(placement, *function))
       continue;
     obstacles.push_back(parked_in(*function, "fibre"));
   }

@@ -84,6 +84,26 @@ std::vector<Passage> copies_of_ordering(const types::DebugIndex& index, Disassem
   return copies;
 }
 
+bool calls_by_pointer(const Patch& patch, const Passage& copy) {
+  return std::ranges::any_of(copy, [&](const Instruction* one) {
+    return (one->id == X86_INS_CALL || one->id == X86_INS_JMP) && one->target == 0 &&
+           operands_of(patch, *one).empty();
+  });
+}
+
+// Any function that gives a result, and that the world points to, may be the one that it calls.
+void suspect_held_functions(const Placement& placement, const Changes& changes,
+                            const types::DebugIndex& index, const Obstacle& obstacle,
+                            Findings& findings) {
+  for (const auto& [address, function] : index.functions) {
+    const std::optional<PieceId> id = placement.patch().piece_at(address);
+    if (!id || !changes.affect(*id) || !types::dwarf::type_of(function)) continue;
+    const auto entry = placement.entries().find(address);
+    const uint64_t old = entry != placement.entries().end() ? entry->second : placement.home(*id);
+    if (old != 0) findings.if_pointed_to.push_back({old, 1, obstacle});
+  }
+}
+
 }  // namespace
 
 void check_table_orders(const Placement& placement, const Changes& changes, Findings& findings) {
@@ -96,6 +116,15 @@ void check_table_orders(const Placement& placement, const Changes& changes, Find
     const auto& [table, name] = named;
     if (!before.contains(kind)) continue;
     const std::vector<Passage> copies = copies_of_ordering(index, code, *table);
+    const Obstacle obstacle{
+        Reason::kLayout, name,
+        fmt::format("the patch may change the code that orders or hashes the keys of {}", name),
+        "Leave that code as it was, or use `tickrec rebase` to move the mark to an unfixed build "
+        "that has the new one."};
+    if (table->ordering == "function" || std::ranges::any_of(copies, [&](const Passage& copy) {
+          return calls_by_pointer(patch, copy);
+        }))
+      suspect_held_functions(placement, changes, index, obstacle, findings);
     const auto is_unchanged = [&](const Passage& copy) {
       const std::optional<PieceId> function = patch.piece_at(copy.front()->address);
       return function && !placement.is_changed(*function) &&
@@ -111,11 +140,7 @@ void check_table_orders(const Placement& placement, const Changes& changes, Find
           return are_same(placement, old, copy) && uses_nothing_changed(placement, changes, copy);
         }))
       continue;
-    findings.obstacles.push_back(
-        {Reason::kLayout, name,
-         fmt::format("the patch may change the code that orders or hashes the keys of {}", name),
-         "Leave that code as it was, or use `tickrec rebase` to move the mark to an unfixed build "
-         "that has the new one."});
+    findings.obstacles.push_back(obstacle);
   }
 }
 

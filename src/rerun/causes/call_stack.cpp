@@ -4,6 +4,7 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <fstream>
 #include <span>
 
@@ -64,10 +65,15 @@ CallStackReader::CallStackReader(pid_t player, const TailCalls& tail_calls)
     : player_(player), tail_calls_(tail_calls), modules_(dwfl_begin(&kCallbacks), dwfl_end) {
   const std::string library = fmt::format("/proc/{}/fd/{}", player, int{kLibraryFd});
   dwfl_report_elf(modules_.get(), "game", library.c_str(), -1, 0, true);
+  std::error_code ignored;
+  const std::string program =
+      std::filesystem::read_symlink(fmt::format("/proc/{}/exe", player), ignored);
   std::ifstream maps(fmt::format("/proc/{}/maps", player));
   for (std::string row; std::getline(maps, row);) {
     const size_t path = row.find('/');
-    if (row.find(" 00000000 ") == std::string::npos || row.find(".so", path) == std::string::npos)
+    // The player itself makes the game's file calls.
+    if (row.find(" 00000000 ") == std::string::npos || path == std::string::npos ||
+        (row.find(".so", path) == std::string::npos && row.substr(path) != program))
       continue;
     dwfl_report_elf(modules_.get(), &row[row.rfind('/') + 1], &row[path], -1,
                     std::stoull(row, nullptr, 16), false);
@@ -90,9 +96,12 @@ const std::vector<SourceFrame>& CallStackReader::frames_at(uint64_t instruction)
     frames = frames_in(unit, instruction - bias);
     break;
   }
-  for (SourceFrame& frame : frames)
-    frame.is_library = !is_in_game(instruction) || is_library_source(frame.file);
   const char* const symbol = dwfl_module_addrname(module, instruction);
+  // A game may have a folder of that name too.
+  const bool is_runtimes = symbol != nullptr && elf::is_runtimes({.name = symbol}) &&
+                           frames.back().file.find("src/game/") != std::string::npos;
+  for (SourceFrame& frame : frames)
+    frame.is_library |= !is_in_game(instruction) || is_runtimes || is_library_source(frame.file);
   frames.back().function =
       symbol != nullptr
           ? types::display_name({.name = symbol, .kind = elf::Symbol::Kind::kFunction})

@@ -64,6 +64,12 @@ std::vector<SourceFrame> frames_in(Dwarf_Die* unit, uint64_t address) {
   for (Dwarf_Die& scope : scopes) {
     if (dwarf_tag(&scope) == DW_TAG_lexical_block) continue;
     if (frames.back().function_line == 0) dwarf_decl_line(&scope, &frames.back().function_line);
+    // Such as a struct's own `operator=`, whose line is the declaration. A lambda is artificial
+    // too.
+    if (dwarf_hasattr_integrate(&scope, DW_AT_artificial) != 0 &&
+        dwarf_hasattr_integrate(&scope, DW_AT_object_pointer) != 0 &&
+        !or_empty(dwarf_diename(&scope)).starts_with("operator()"))
+      frames.back().is_library = true;
     if (dwarf_tag(&scope) != DW_TAG_inlined_subroutine) continue;
     frames.back().function = or_empty(dwarf_diename(&scope));
     frames.push_back(call_site(unit, &scope));

@@ -1,8 +1,7 @@
 #include "rerun/causes/step_writes.hpp"
 
-#include <condition_variable>
-
 #include "rerun/causes/path_state.hpp"
+#include "rerun/debug/alarm.hpp"
 #include "rerun/debug/stopped_world.hpp"
 #include "rerun/debug/traced_replay.hpp"
 
@@ -12,7 +11,6 @@ namespace {
 using types::Value;
 
 constexpr size_t kMostWritesInStep = 20'000;
-constexpr int kStepTimeouts = 6;                  // That a traced step may take.
 constexpr uint64_t kLuaAssignmentCodeBytes = 32;  // From storing a value to storing its tag.
 
 // One instruction after which the path has another value.
@@ -37,39 +35,6 @@ uint64_t storing_instruction(const Tracee& process, const Trap& watch) {
   }
   return registers.rip - 1;
 }
-
-// A traced step may run for long with no trap. So this calls `check` on a thread of its own, now
-// and then, and pauses the process once that throws.
-class Alarm {
- public:
-  Alarm(pid_t pid, std::function<void()> check)
-      : thread_([this, pid, check = std::move(check)](const std::stop_token& stop) {
-          try {
-            while (sleep_unless(stop)) check();
-          } catch (...) {
-            thrown_ = std::current_exception();
-            has_gone_off_ = true;
-            Tracee::pause(pid);
-          }
-        }) {}
-
-  void throw_if_gone_off() const {
-    if (has_gone_off_) std::rethrow_exception(thrown_);
-  }
-
- private:
-  static bool sleep_unless(const std::stop_token& stop) {
-    constexpr std::chrono::milliseconds kBetweenChecks{200};
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any().wait_for(lock, stop, kBetweenChecks, [] { return false; });
-    return !stop.stop_requested();
-  }
-
-  std::exception_ptr thrown_;
-  std::atomic<bool> has_gone_off_ = false;
-  std::jthread thread_;
-};
 
 // Follows a path in a game that is stopped within a step. It starts from the deepest part that is
 // in the same place before and after the step, so that little has to be watched.

@@ -7,6 +7,8 @@
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "rerun/causes/path_pattern.hpp"
+#include "state/types/address_namer.hpp"
+#include "state/types/heap_blocks.hpp"
 #include "state/types/path.hpp"
 
 namespace tickrec::rerun {
@@ -46,9 +48,9 @@ std::vector<Pair> paired(const std::vector<Value::Named>& before,
 class Differ {
  public:
   Differ(const types::WorldView& before, const types::WorldView& after, uint64_t most_listed)
-      : before_(before), after_(after), most_listed_(most_listed) {}
+      : before_(before), after_(after), most_listed_(most_listed), blocks_(before) {}
 
-  ValueChanges run(std::vector<Pair> starts) {
+  ValueChanges run(std::vector<Pair> starts, bool is_whole) {
     std::ranges::reverse(left_ = std::move(starts));
     while (!left_.empty() || !tables_.empty() || !detours_.empty()) {
       if (left_.empty() && tables_.empty()) {
@@ -73,10 +75,46 @@ class Differ {
       }
       std::reverse(left_.begin() + older, left_.end());
     }
+    if (is_whole && before_.program().definition().owns_its_memory) compare_saved_bytes();
     return std::move(found_);
   }
 
  private:
+  // What a game that owns its memory saves after its typed struct, or with none.
+  void compare_saved_bytes() {
+    const Value root = Value::root(before_);
+    const uint64_t typed = root.address() == before_.header().heap_begin ? root.type().size : 0;
+    const auto saved = [](const types::WorldView& world) {
+      return world.bytes(world.header().heap_begin, world.header().saved_bytes);
+    };
+    report_bytes("(saved state)", typed, saved(before_), saved(after_));
+  }
+
+  void compare_untyped(const std::string& path, uint64_t target) {
+    const std::optional<types::Block> block =
+        before_.has(target) ? blocks_.at(target) : std::nullopt;
+    if (!block || !after_.has(target, block->size)) return;
+    const BytesView before = before_.bytes(target, block->size),
+                    after = after_.bytes(target, block->size);
+    if (before == after || !seen_.emplace(target, target, nullptr).second) return;
+    if (!namer_) namer_.emplace(before_);
+    if (!namer_->is_typed(target)) report_bytes(types::finish_path(path), 0, before, after);
+  }
+
+  void report_bytes(std::string_view name, uint64_t first, BytesView before, BytesView after) {
+    constexpr uint64_t kBytesInALine = 8;
+    for (uint64_t at = first; at < std::max(before.size(), after.size()); at += kBytesInALine) {
+      const auto part = [&](BytesView all) {
+        return all.substr(std::min(at, all.size()), kBytesInALine);
+      };
+      const auto text = [&](BytesView all) {
+        return part(all).empty() ? "(absent)" : "bytes " + to_hex(part(all));
+      };
+      if (part(before) != part(after) && ++found_.count <= most_listed_)
+        found_.first.push_back({fmt::format("{}+{}", name, at), text(before), text(after)});
+    }
+  }
+
   void compare(const Pair& pair) {
     if (!pair.before || !pair.after || pair.before->form() != pair.after->form())
       return report(pair);
@@ -84,7 +122,11 @@ class Differ {
     if (before.form() != Form::kList && &before.type() != &after.type()) return report(pair);
     if (before.type().kind == Kind::kLuaState) add_hidden_parts(pair.path, before, after);
     if (before.form() == Form::kScalar) {
-      if (differ(before, after)) report(pair);
+      if (differ(before, after)) {
+        report(pair);
+      } else if (before.type().is_pointer()) {
+        compare_untyped(pair.path, types::pointer_at(before_, before.type(), before.address()));
+      }
     } else if (before.form() == Form::kPointer) {
       if (differ(before, after)) report(pair);
       add_targets(pair.path, before, after);
@@ -173,6 +215,8 @@ class Differ {
 
   const types::WorldView &before_, &after_;
   const uint64_t most_listed_;
+  types::HeapBlocks blocks_;  // Of `before_`, as is the next.
+  std::optional<types::AddressNamer> namer_;
   std::vector<Pair> left_;
   std::deque<Pair> tables_;  // Lua's wait in line, so that each gets its shortest path.
   std::set<std::tuple<uint64_t, uint64_t, const types::Type*>> seen_, listed_;
@@ -188,7 +232,7 @@ ValueChanges changes_between(const types::WorldView& before, const types::WorldV
   std::vector<Pair> starts = paired(values_at(before, path), values_at(after, path));
   if (starts.empty() && !is_pattern(path))
     fail(Cause::kNotFound, "at neither step is there a {}", printable(path));
-  return Differ(before, after, most_listed).run(std::move(starts));
+  return Differ(before, after, most_listed).run(std::move(starts), path.empty());
 }
 
 }  // namespace tickrec::rerun

@@ -1,8 +1,10 @@
 """The `tickrec` commands in gdb. gdb_monitor.cpp answers what they ask."""
 import contextlib
+import glob
 import json
 import os
 import re
+import sys
 from typing import Any, Callable, Iterator
 
 import gdb  # type: ignore
@@ -161,7 +163,8 @@ def when(_: str) -> None:
 @command("print")
 def print_path(path: str) -> None:
     """Print a value as it is now, by its path: tickrec print enemies[412].health."""
-    print(f"{path or 'world'} = {ask('value ' + path)['text']}")
+    value = ask("value " + path)
+    print(f"{path or 'world'} = {value['text']}" + " (as saved before this step)" * value["is_old"])
 
 
 @command("watch")
@@ -190,7 +193,11 @@ def evaluate(expression: str) -> str:
         # A path must not stand in for something else of the same name.
         if name == "world" or not (symbol and symbol.needs_frame or is_member and not in_world()):
             with contextlib.suppress(gdb.GdbError):
-                return str(ask("value " + expression.removeprefix("world."))["text"])
+                found = ask("value " + expression.removeprefix("world."))
+                if not found["is_old"]:
+                    return str(found["text"])
+                error.args = ("this game owns its memory, so a path leads only to what it saved "
+                              "before the step; give an expression of its own",)
         raise gdb.GdbError(f"cannot evaluate '{expression}': {error}") from error
 
 
@@ -251,6 +258,7 @@ def log() -> None:
     except gdb.error as error:
         return report(error=str(error))
     point = LogPoint(request)
+    ask("end-at-hangs")
     stops: list[Any] = []
     gdb.events.stop.connect(stops.append)
     while not point.outcome and not ask("where")["has_ended"]:  # It also stops at each fault.
@@ -258,7 +266,16 @@ def log() -> None:
         if stops and getattr(stops[-1], "stop_signal", None) == "SIGINT":
             return report(error="interrupted")
     report(**{**ask("where"), "line": point.locations[0].source[1], "is_cut": False,
+              "addresses": [place.address for place in point.locations],
               **point.outcome})
+
+
+def know_containers() -> None:
+    """A shared libstdc++ would bring its printers and methods, but a game links its own."""
+    sys.path += glob.glob("/usr/share/gcc*/python")
+    with contextlib.suppress(ImportError, RuntimeError):
+        from libstdcxx.v6 import register_libstdcxx_printers  # type: ignore
+        register_libstdcxx_printers(gdb.current_progspace())
 
 
 def on_stop(_: object) -> None:
@@ -267,6 +284,7 @@ def on_stop(_: object) -> None:
     offer_world()
 
 
+know_containers()
 gdb.events.stop.connect(on_stop)
 for event in (gdb.events.stop, gdb.events.memory_changed, gdb.events.register_changed):
     event.connect(forget_entry)

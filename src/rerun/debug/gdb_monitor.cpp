@@ -58,8 +58,11 @@ Json value_now(const ReversibleRun& run, std::string_view path) {
       run.process().read(ingame::kWorldAddress, std::min(size, limits::kWorldBytes));
   const types::WorldView world(run.program(), bytes);
   const std::optional<types::Value> value = types::Value::root(world).find(path);
-  if (!value) return {{"text", "(absent)"}, {"type", Json()}};
+  // The world of a game that owns its memory is only what that has saved.
+  const bool is_old = run.program().definition().owns_its_memory && !run.has_ended();
+  if (!value) return {{"text", "(absent)"}, {"type", Json()}, {"is_old", is_old}};
   return {{"text", value->text()},
+          {"is_old", is_old},
           {"address", value->address()},
           {"type", world.has(value->address()) ? watchable_type(*value) : Json()}};
 }
@@ -72,7 +75,8 @@ Json answer_monitor(ReversibleRun& run, std::string_view request) {
   try {
     if (verb == "value") return value_now(run, argument);
     if (verb == "goto") run.go_to(parse_step(argument));
-    if (verb == "goto" || verb == "where") return where(run);
+    if (verb == "end-at-hangs") run.end_at_hangs();
+    if (verb == "goto" || verb == "where" || verb == "end-at-hangs") return where(run);
     return {{"error", "try `help tickrec`"}};
   } catch (const Error& error) {
     return {{"error", error.what()}};

@@ -7,6 +7,7 @@
 
 #include "base/text.hpp"
 #include "rerun/debug/debug_session.hpp"
+#include "state/types/debug_index.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -28,6 +29,30 @@ Json read_reports(Fd pipe, const std::function<void(const LogLine&)>& on_line) {
     }
   }
   return {};
+}
+
+// g++ lists its options. Clang does not, but describes a function's calls only if it optimises.
+bool is_optimised(Dwarf_Die unit) {
+  Dwarf_Attribute attribute;
+  const char* const text = dwarf_formstring(dwarf_attr(&unit, DW_AT_producer, &attribute));
+  const std::string_view producer = text != nullptr ? text : "";
+  if (producer.starts_with("GNU")) {
+    const size_t level = producer.rfind(" -O");
+    return level != producer.npos && !producer.substr(level).starts_with(" -O0");
+  }
+  return std::ranges::any_of(types::dwarf::children_of(unit, DW_TAG_subprogram),
+                             [](Dwarf_Die function) {
+                               return types::dwarf::has(function, DW_AT_call_all_calls) ||
+                                      types::dwarf::has(function, DW_AT_GNU_all_call_sites);
+                             });
+}
+
+bool is_any_optimised(const elf::File& library, const std::vector<uint64_t>& addresses) {
+  return std::ranges::any_of(types::DebugIndex(library).units, [&](Dwarf_Die unit) {
+    return std::ranges::any_of(addresses,
+                               [&](uint64_t one) { return dwarf_haspc(&unit, one) == 1; }) &&
+           is_optimised(unit);
+  });
 }
 
 }  // namespace
@@ -53,14 +78,16 @@ LogEnd log_line(Seeker& seeker, const LogRequest& request,
        .fds = {{STDIN_FILENO, nothing.get()},
                {STDOUT_FILENO, nothing.get()},
                {kReportsFd, reports.get()}}},
-      {"sharedlibrary libstdc", "python log()"});  // That library brings the containers' printers.
+      {"python log()"});
   reports = Fd();
   const Json end = last.get();
   if (end.is_null()) fail(Cause::kSystem, "gdb {} before the last step", gdb.describe());
   if (end.contains("error"))
     fail(Cause::kInvalid, "{}", printable(end["error"].get<std::string>()));
   return {end["line"].get<uint32_t>(), Step(end["step"].get<uint64_t>()), end["is_cut"].get<bool>(),
-          end["failure"].get<std::string>()};
+          end["failure"].get<std::string>(),
+          is_any_optimised(seeker.start().program->file(),
+                           end["addresses"].get<std::vector<uint64_t>>())};
 }
 
 }  // namespace tickrec::rerun

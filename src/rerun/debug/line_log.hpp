@@ -23,6 +23,8 @@ struct LogEnd {
   Step step;
   bool is_cut;          // By the limit.
   std::string failure;  // Why the game did not reach the last step, or empty.
+  bool is_optimised;    // The compiler may have moved the line's code, so runs may be missing or
+                        // false.
 };
 
 // Plays the seeker's steps under gdb. Another thread calls `on_line` each time the line is about to

@@ -1,5 +1,7 @@
 #include "rerun/debug/reversible_run.hpp"
 
+#include "rerun/debug/alarm.hpp"
+
 namespace tickrec::rerun {
 namespace {
 
@@ -77,6 +79,7 @@ void ReversibleRun::restart(Step step) {
   replay_ = std::make_unique<TracedReplay>(seeker_.replay_at(step - 1), program());
   pid_ = replay_->pid();
   place_ = Place::kExact;
+  in_step_ = since_now_ = {};
 }
 
 bool ReversibleRun::write(uint64_t address, BytesView bytes) {
@@ -90,9 +93,32 @@ void ReversibleRun::set_registers(const Registers& registers) {
   if (place_ == Place::kExact) now_.moves.emplace_back(std::make_shared<Registers>(registers));
 }
 
+// It is paused once it has run for `most`.
+TracedReplay::Outcome ReversibleRun::run_timed(const Traps& traps,
+                                               std::optional<os::Duration> most) {
+  const os::Time began = std::chrono::steady_clock::now();
+  std::optional<Alarm> alarm;
+  if (most) {
+    alarm.emplace(pid_, [&] {
+      if (std::chrono::steady_clock::now() - began >= *most) throw SearchInterrupted();
+    });
+  }
+  TracedReplay::Outcome outcome = replay_->run(traps);
+  const os::Duration taken = std::chrono::steady_clock::now() - began;
+  in_step_ += taken, since_now_ += taken;
+  return outcome;
+}
+
 ReversibleRun::Arrival ReversibleRun::forwards(const Traps& traps) {
   for (;;) {
-    const TracedReplay::Outcome outcome = replay_->run(traps);
+    const os::Duration timeout = seeker_.step_timeout();
+    if (ends_at_hangs_ && (since_now_ >= timeout || in_step_ >= kStepTimeouts * timeout)) {
+      failure_ = fmt::format("the game did not finish step {} within --step-timeout", now_.step);
+      place_ = Place::kAfterStep;
+      return {Arrival::Kind::kEnd};
+    }
+    const TracedReplay::Outcome outcome =
+        run_timed(traps, ends_at_hangs_ ? std::optional(timeout) : std::nullopt);
     if (outcome.has_ended) {
       failure_ = replay_->failure();
       if (replay_->is_gone()) play_to(now_);  // So that there is something to look at.
@@ -102,10 +128,12 @@ ReversibleRun::Arrival ReversibleRun::forwards(const Traps& traps) {
     if (outcome.begins_step) {
       now_ = {replay_->step()};
       place_ = Place::kExact;
+      in_step_ = since_now_ = {};
     } else if (outcome.hit.empty()) {
       place_ = Place::kLater;
     } else if (place_ == Place::kExact) {
       now_.add(*outcome.hit.rbegin());
+      since_now_ = {};
     }
     if (!outcome.hit.empty()) return {Arrival::Kind::kTrap, outcome.hit};
     if (is_interrupted_) return {Arrival::Kind::kInterrupted};
@@ -124,8 +152,40 @@ ReversibleRun::Arrival ReversibleRun::backwards(const Traps& traps) {
   }
 }
 
+// No trap names that moment. So this runs on from now_ for as long as the game had, and takes the
+// last hit after which all that is watched is as it was then.
+std::optional<ReversibleRun::Hit> ReversibleRun::play_to_interruption(const Traps& sought) {
+  constexpr os::Duration kSlack = std::chrono::seconds(1);
+  const auto watched = [&] {
+    Bytes all;
+    for (const Trap& watch : watches_of(sought)) all += process().read(watch.address, watch.size);
+    return all;
+  };
+  const Bytes then = watched();
+  const os::Duration most = std::min(since_now_, seeker_.step_timeout()) + kSlack;
+  std::optional<Hit> last = play_to(now_, sought);
+  bool is_found = watched() == then;
+  for (std::map<Trap, uint64_t> times; !sought.empty() && since_now_ < most;) {
+    const TracedReplay::Outcome outcome = run_timed(sought, most - since_now_);
+    if (is_interrupted_) throw SearchInterrupted();
+    if (outcome.begins_step || outcome.has_ended) break;
+    const Traps hit = among(outcome.hit, sought);
+    for (const Trap& trap : hit) ++times[trap];
+    if (hit.empty() || watched() != then) continue;
+    is_found = true;
+    last = {now_, hit};
+    last->moment.add(*hit.begin(), times[*hit.begin()]);
+  }
+  if (!is_found)
+    fail(Cause::kRefused,
+         "step {} changes what is watched too often to go back from here; this is its start",
+         now_.step);
+  return last;
+}
+
 ReversibleRun::Arrival ReversibleRun::search_backwards(const Traps& traps) {
   std::optional<Hit> hit = place_ == Place::kAfterStep ? play_steps({now_.step, now_.step}, traps)
+                           : place_ == Place::kLater   ? play_to_interruption(traps)
                                                        : play_to(now_, traps);
   // Ever longer stretches, so that a trap that is often hit is not followed through many steps.
   Step searched = now_.step;

@@ -25,6 +25,8 @@ class ReversibleRun {
   ReversibleRun(Seeker& seeker, Step step);
 
   Arrival forwards(const Traps& traps);
+  // For when nobody can interrupt it: forwards() then ends at a step that hangs.
+  void end_at_hangs() { ends_at_hangs_ = true; }
   // A watch stops it before the instruction that sets the watch off.
   Arrival backwards(const Traps& traps);
   // To its start. Throws kInvalid unless it is among steps().
@@ -33,7 +35,7 @@ class ReversibleRun {
   // Any thread may call these three. The first ends a run once its step is over.
   void set_interrupted(bool is_interrupted) { is_interrupted_ = is_interrupted; }
   bool is_interrupted() const { return is_interrupted_; }
-  // For a step that hangs. Going back from there starts at the stop before.
+  // For a step that hangs. Undoing an instruction from there goes to the stop before.
   void interrupt_at_once() const { Tracee::pause(pid_); }
 
   StepRange steps() const { return {seeker_.steps().first + 1, seeker_.steps().last}; }
@@ -76,6 +78,8 @@ class ReversibleRun {
   // Each of these plays, and returns the last hit of `sought` on its way.
   std::optional<Hit> play_to(const Moment& moment, const Traps& sought = {});
   std::optional<Hit> play_steps(StepRange steps, const Traps& sought);
+  std::optional<Hit> play_to_interruption(const Traps& sought);
+  TracedReplay::Outcome run_timed(const Traps& traps, std::optional<os::Duration> most);
   Arrival search_backwards(const Traps& traps);
   Arrival undo_instruction(const Traps& traps);
   std::optional<Moment> instruction_before(Moment moment);
@@ -86,6 +90,8 @@ class ReversibleRun {
   Moment now_;
   // Where the process is: at now_, somewhere after it, or after the whole of its step.
   enum class Place : uint8_t { kExact, kLater, kAfterStep } place_ = Place::kExact;
+  os::Duration in_step_{}, since_now_{};  // That the game has run since each.
+  bool ends_at_hangs_ = false;
   std::string failure_;
   std::atomic<pid_t> pid_ = 0;
   std::atomic<bool> is_interrupted_ = false;

@@ -18,6 +18,7 @@ class Seeker {
   Seeker(const format::SessionInfo& session, Snapshot start, StepRange steps, Options options);
 
   StepRange steps() const { return steps_; }
+  os::Duration step_timeout() const { return options_.player.step_timeout; }
   const Snapshot& start() const { return snapshots_.front(); }
   // A debuggable replay that waits at `step`, and then plays a step only when asked to advance.
   // Throws as a Replay does.

@@ -194,6 +194,17 @@ void BuildPair::match_records() {
     if (patched != nullptr && !match(*original, *patched).same_bytes)
       changes_.push_back({&match(*original, *patched), name});
   }
+  // Namesakes of one shape count as one, so the patch may have changed only some of them.
+  for (const auto& [name, patched] : types(kPatched).records()) {
+    const auto [first, last] = types(kOriginal).records().equal_range(name);
+    if (types_[kOriginal] == types_[kPatched] ||
+        std::any_of(first, last, [&, &patched = patched](const auto& one) {
+          return counterpart(*one.second) == patched || match(*one.second, *patched).same_bytes;
+        }))
+      continue;
+    const Type* original = closest(*patched, types(kOriginal).records(), name);
+    if (original != nullptr) changes_.push_back({&match(*original, *patched), name});
+  }
   const Both<const Type*> roots{types(kOriginal).root(), types(kPatched).root()};
   if (roots[kOriginal] == nullptr || roots[kPatched] == nullptr) return;
   const Match& root = match(*roots[kOriginal], *roots[kPatched]);

@@ -85,6 +85,7 @@ class BuildPair {
   const std::optional<std::string>& renumbering() const { return renumbering_; }
   // The #defines and integer constants that it renumbers.
   const std::vector<RenumberedName>& renumbered_names() const { return renumbered_names_; }
+  const std::vector<Both<const Type*>>& renumbered_enums() const { return renumbered_enums_; }
   bool may_be_indexed_by_renumbered_enum(uint64_t length) const;
 
  private:

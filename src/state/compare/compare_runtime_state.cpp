@@ -36,7 +36,7 @@ void compare_rand(Walk& walk) {
   using State = std::array<char, sizeof(ingame::RandState)>;
   const auto uses_it = [&](Side side) {
     const Program& program = walk.builds.program(side);
-    return program.definition().owns_its_memory && program.file().symbol_named("libc_rand");
+    return program.definition().owns_its_memory && program.file().symbol_named(kRandSymbol);
   };
   if (!std::ranges::all_of(kSides, uses_it)) return;
   const uint64_t address = ingame::kWorldAddress + offsetof(ingame::WorldHeader, rand);

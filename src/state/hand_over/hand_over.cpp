@@ -6,6 +6,7 @@
 #include "base/text.hpp"
 #include "game/runtime/exchange.hpp"
 #include "state/hand_over/conversion.hpp"
+#include "state/hand_over/enum_arrays.hpp"
 #include "state/hand_over/holders.hpp"
 #include "state/hand_over/refusal.hpp"
 #include "state/hand_over/settings.hpp"
@@ -170,6 +171,7 @@ class HandOver::Plan {
     }
     Survey survey(builds_, bytes, replaced);
     notes.insert(notes.end(), survey.notes.begin(), survey.notes.end());
+    check_enum_arrays(builds_, survey.world, survey.census);
     check_table_order(builds_, survey.census, replaced);
     survey.migration.allocate(game);
     Transplant transplant(builds_, survey.world, survey.census, survey.migration);

@@ -1,6 +1,7 @@
 #include "state/scripts/swap.hpp"
 
 #include <algorithm>
+#include <cstring>
 #include <deque>
 
 #include "base/error.hpp"
@@ -33,6 +34,11 @@ template <typename T>
 void drop_repeats(std::vector<T>& values) {
   std::set<T> seen;
   std::erase_if(values, [&](const T& value) { return !seen.insert(value).second; });
+}
+
+bool has_copy_of(const WorldEditor& world, const Script& script) {
+  const BytesView all = world.world(), text = script.source();
+  return !text.empty() && memmem(all.data(), all.size(), text.data(), text.size()) != nullptr;
 }
 
 // The original's scripts, and what a patch makes of those that it changes.
@@ -110,6 +116,10 @@ class ScriptPatch {
                    "the patch changes {}, and it is in doubt which of the world's functions came "
                    "from that",
                    script.name()));
+      } else if (origins.by_script[&script].empty() && has_copy_of(world, script)) {
+        refuse(
+            Reason::kNotAScript, script.name(),
+            fmt::format("the patch changes {}, and the world keeps its old text", script.name()));
       } else {
         swap_script(world, address, revision, origins.by_script[&script], afresh, result);
       }

@@ -122,6 +122,11 @@ const Type* AddressNamer::type_at(uint64_t address) const {
   return is_known ? &match->original() : nullptr;
 }
 
+bool AddressNamer::is_typed(uint64_t address) const {
+  const Region* region = index_->census.leaf_at(address).region;
+  return region != nullptr && region->match != nullptr;
+}
+
 std::string AddressNamer::name_of_target(uint64_t address, const Type* target) const {
   if (const std::optional<Run> object = index_->world.object_at(address);
       object && (target == nullptr || target->is_polymorphic))

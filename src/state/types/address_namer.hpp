@@ -21,6 +21,8 @@ class AddressNamer {
   Place locate(uint64_t address) const;
   // The value without parts that holds the byte, if its type is known.
   const Type* type_at(uint64_t address) const;
+  // Whether a value that is more than bytes holds it, so that some path leads there.
+  bool is_typed(uint64_t address) const;
   // What a pointer to `address` means: the value of type `target` if that is given, else the
   // largest that starts there.
   std::string name_of_target(uint64_t address, const Type* target) const;

@@ -102,7 +102,7 @@ void DebugIndex::visit(Dwarf_Die entry, const Scope& scope) {
     const std::string name(name_of(entry));
     visit_children(
         entry,
-        {scope.prefix + name + "::", scope.function.empty() ? name : scope.function, scope.depth});
+        {scope.prefix + name + "::", scope.function.empty() ? name : scope.function, scope.depth, name.empty()});
   }
 }
 
@@ -126,7 +126,7 @@ void DebugIndex::add_record(Dwarf_Die record, const Scope& scope) {
     add_name(record, name);
   } else if (is_enum) {
     unnamed_enums.push_back(record);
-  } else if (!scope.function.empty()) {
+  } else if (!scope.function.empty() || scope.is_nameless_function) {
     closures.push_back({record, scope.function});
   }
   if (!is_enum)

@@ -62,6 +62,7 @@ class DebugIndex {
     std::string prefix;
     std::string function;
     int depth = 0;
+    bool is_nameless_function = false;  // Clang leaves the name off one that it always inlines.
   };
 
   void visit(Dwarf_Die entry, const Scope& scope);

@@ -120,7 +120,7 @@ bool is_tools_own(const elf::Symbol& global) {
 
 bool is_librarys(const elf::Symbol& global) {
   return is_tools_own(global) || global.name == ingame::kThreadLocalsSymbol ||
-         global.name == "libc_rand";
+         global.name == kRandSymbol;
 }
 
 std::string display_name(const elf::Symbol& symbol) {

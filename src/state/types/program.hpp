@@ -12,6 +12,9 @@
 
 namespace tickrec::types {
 
+// The state of rand(), which a build has only if it calls that.
+constexpr const char* kRandSymbol = "libc_rand";
+
 // A build's library, read as data. None of its code runs, so a process can hold any number.
 class Program {
  public:

@@ -41,6 +41,8 @@ struct World {
 };
 TICKREC_GAME(World, "small", 30);
 """.replace("percent = percent", "*(volatile int*)&percent = percent")
+INEXACT = ("This code is optimised, so runs may be missing or false. "
+           "Give --build an -O0 build for exact ones.")
 
 
 def line(label):
@@ -259,7 +261,7 @@ def test_log_sees_the_variables_of_an_inlined_function(shop):
                    "static void add(volatile long& to, long more) { to = to + more; }")
     file = shop.play(shop.build(source, options=["-O2"]), 10)
     assert shop.tickrec("log", file, "game.cpp:2", "more", "--step", 7).stdout == \
-        "step 7: more = 7\n"
+        f"step 7: more = 7\n{INEXACT}\n"
 
 
 def test_log_has_a_condition_and_a_limit(shop, file):
@@ -267,14 +269,16 @@ def test_log_has_a_condition_and_a_limit(shop, file):
                         "--if", "slot == 1 && world.percent == 0")
     assert done.stdout.splitlines() == [
         "step 71: slot = 1, enemy = {health = 860}", "step 72: slot = 1, enemy = {health = 858}",
-        "There is more, from step 73; raise --limit to see it."]
+        INEXACT, "There is more, from step 73; raise --limit to see it."]
     assert done.stderr == ""
 
 
 def test_log_says_when_a_line_has_no_code_or_does_not_run(shop, file):
     assert "has no code" in shop.tickrec("log", file, line("BLANK"), "--step", 60).stdout
-    assert "did not run in steps 80 to 100" in shop.tickrec("log", file, line("WIPE"), "size",
-                                                            "--from", 80).stdout
+    asked = ["log", file, line("WIPE"), "size", "--from", 80]
+    assert "was not seen to run in steps 80 to 100" in shop.tickrec(*asked).stdout
+    asked[1] = shop.play(shop.build(GAME, options=["-O0"]), 100, lead=50)
+    assert shop.tickrec(*asked).stdout == "The line did not run in steps 80 to 100.\n"
 
 
 @pytest.mark.parametrize("arguments, message", [

@@ -232,3 +232,46 @@ def test_what_a_loop_keeps_on_its_stack_is_state(servers, body, old, new):
     patched = servers.build_text("patched/keeper.cpp", source.replace(old, new), "-O2")
     report = servers.json("rerun", done.file, "--build", patched, "--to", 9, code=None)
     assert report["verdict"] in ("inconclusive", "differs")
+
+
+POISONER = """
+#include <thread>
+#include <tickrec/server.h>
+#include <unistd.h>
+extern const int kPoison;
+int frame, health = 1000, bites;
+void poison() { for (;; usleep(20000)) health -= bites * kPoison, bites = 0; }
+[[gnu::noipa]] void play() { if (++frame == 2) std::thread(poison).detach(); bites = frame == 14; }
+int main() { while (frame < 20) play(), usleep(30000), tickrec_end_step(); }
+asm(".section .rodata.poison; .type kPoison, @object; kPoison: .long 5; .size kPoison, 4; .text");
+"""
+
+
+def test_a_waiting_thread_does_not_keep_an_old_constant(servers):
+    done = servers.record(servers.build_text("recorded/poisoner.cpp", POISONER, "-O2"))
+    patched = servers.build_text("patched/poisoner.cpp", POISONER.replace("long 5", "long 50"), "-O2")
+    report = servers.json("rerun", done.file, "--build", patched, "--from", 10, code=None)
+    assert report["verdict"] in ("differs", "inconclusive")
+
+
+READER = """#include <fcntl.h>
+#include <stdio.h>
+#include <tickrec/server.h>
+#include <unistd.h>
+int first, second;
+int main() {
+  tickrec_end_step(), tickrec_end_step();
+  read(open(__FILE__, O_RDONLY), &first, 4);
+  fread(&second, 4, 1, fopen(__FILE__, "r"));
+  for (int i = 0; i < 3; ++i) tickrec_end_step();
+}
+"""
+
+
+def test_blame_names_the_line_that_read_a_value(servers, tmp_path):
+    (tmp_path / "data").write_text("abcd")
+    source = READER.replace("__FILE__", f'"{tmp_path}/data"')
+    done = servers.record(servers.build_text("reader.cpp", source, "-O0", "-w"))
+    for path, line in ("first", 8), ("second", 9):
+        at = servers.json("blame", done.file, path, "--to", 4)["writes"][0]["at"]
+        assert at and at["file"].endswith("reader.cpp") and at["line"] == line
