@@ -12,4 +12,5 @@ says so. `reverse-stepi` from there still goes to the stop before.
 
 **Cost.** It takes up to a step timeout.
 
-**Test.** `test_going_back_from_a_hang_finds_its_cause` in `tests/e2e/replay/test_whole_searches.py`.
+**Test.** `test_ctrl_c_stops_a_step_that_hangs` expected the stop in the step before, and now expects the hung step's own.
+`test_going_back_from_a_hang_finds_its_cause` in `tests/e2e/replay/test_whole_searches.py`.

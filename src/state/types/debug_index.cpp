@@ -100,9 +100,9 @@ void DebugIndex::visit(Dwarf_Die entry, const Scope& scope) {
       unplaced_functions.push_back(entry);
     }
     const std::string name(name_of(entry));
-    visit_children(
-        entry,
-        {scope.prefix + name + "::", scope.function.empty() ? name : scope.function, scope.depth, name.empty()});
+    visit_children(entry,
+                   {scope.prefix + name + "::", scope.function.empty() ? name : scope.function,
+                    scope.depth, name.empty()});
   }
 }
 

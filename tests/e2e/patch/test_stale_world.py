@@ -20,7 +20,8 @@ def shop(tmp_path):
 
 def test_a_first_rand_has_its_past(shop):
     report = shop.try_patch(world("int hp = 0;", "++hp;"), "++hp;",
-                            "++hp; if (rand() < 0) hp = 0;", "#include", "#include <cstdlib>\n#include")
+                            "++hp; if (rand() < 0) hp = 0;",
+                            "#include", "#include <cstdlib>\n#include")
     assert report["method"] != "graft" and "rand" in str(report["obstacles"])
 
 
@@ -67,7 +68,8 @@ def test_a_kept_script_is_not_swapped(shop):
                   'lua_getglobal(lua, "on_step");', """
                   if (n == 10) kept = tickrec::asset("rules.lua");
                   if (n == 80) run(kept);
-                  lua_getglobal(lua, "type");""", "lua_State* lua =", "std::string kept; lua_State* lua =")
+                  lua_getglobal(lua, "type");""",
+                  "lua_State* lua =", "std::string kept; lua_State* lua =")
     game, patch = (shop.build(host, f"local function pay() return {gold} end gold = pay()")
                    for gold in (5, 9))
     report = shop.json("rerun", shop.play(game, 100, lead=50), "--build", patch, code=None)

@@ -222,7 +222,7 @@ def test_ctrl_c_stops_a_step_that_hangs(shop, file, tmp_path):
         assert process.wait(120) == 0
     finally:
         process.kill()
-    assert values(output.read_text()) == ["100", "99"], output.read_text()
+    assert values(output.read_text()) == ["100", "100"], output.read_text()
 
 
 def test_the_server_serves_an_ide_as_its_launch_json_says(shop, file):

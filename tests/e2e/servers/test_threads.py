@@ -240,18 +240,24 @@ POISONER = """
 #include <unistd.h>
 extern const int kPoison;
 int frame, health = 1000, bites;
-void poison() { for (;; usleep(20000)) health -= bites * kPoison, bites = 0; }
-[[gnu::noipa]] void play() { if (++frame == 2) std::thread(poison).detach(); bites = frame == 14; }
+void poison() {
+  int dose = kPoison;
+  asm volatile("" : "+r"(dose));  // As a compiler may, by itself.
+  for (;; usleep(20000)) health -= bites * dose, bites = 0;
+}
+[[gnu::noipa]] void play() { if (++frame == 2) std::thread(poison).detach(); bites += frame == 14; }
 int main() { while (frame < 20) play(), usleep(30000), tickrec_end_step(); }
-asm(".section .rodata.poison; .type kPoison, @object; kPoison: .long 5; .size kPoison, 4; .text");
 """
 
 
-def test_a_waiting_thread_does_not_keep_an_old_constant(servers):
-    done = servers.record(servers.build_text("recorded/poisoner.cpp", POISONER, "-O2"))
-    patched = servers.build_text("patched/poisoner.cpp", POISONER.replace("long 5", "long 50"), "-O2")
+def test_a_waiting_thread_does_not_keep_an_old_constant(servers, tmp_path):
+    def build(name, dose):
+        (tmp_path / "tuning.cpp").write_text(f"extern const int kPoison = {dose};")
+        return servers.build_text(f"{name}/poisoner.cpp", POISONER, "-O2", tmp_path / "tuning.cpp")
+
+    done, patched = servers.record(build("recorded", 5)), build("patched", 50)
     report = servers.json("rerun", done.file, "--build", patched, "--from", 10, code=None)
-    assert report["verdict"] in ("differs", "inconclusive")
+    assert report["verdict"] in ("differs", "inconclusive") and "waits inside" in str(report)
 
 
 READER = """#include <fcntl.h>
