@@ -22,6 +22,11 @@ http::Site::Monitor monitor(const recorder::Recorder& recorder) {
           [&] { return recorder.ready(); }};
 }
 
+std::string kernel_name() {
+  return "kernel-" +
+         format::object_id(read_file("/proc/sys/kernel/random/boot_id")).hex().substr(0, 12);
+}
+
 // Every container has a host name of its own, so there that says nothing of the machine.
 std::string failure_domain(const protocol::Settings& settings) {
   constexpr ino_t kHostsOwnNames = 0xEFFFFFFE;  // The kernel's first UTS namespace.
@@ -29,8 +34,7 @@ std::string failure_domain(const protocol::Settings& settings) {
   if (settings.given.contains("machine") || stat("/proc/self/ns/uts", &names) != 0 ||
       names.st_ino == kHostsOwnNames)
     return settings.machine;
-  return "kernel-" +
-         format::object_id(read_file("/proc/sys/kernel/random/boot_id")).hex().substr(0, 12);
+  return kernel_name();
 }
 
 struct RunRecorder {
@@ -46,6 +50,7 @@ struct RunRecorder {
         {.listen = settings.listen.empty() ? kDefaultAddress : settings.listen,
          .advertise = [&](const os::Address& bound) { return settings.advertised(bound); },
          .machine = failure_domain(settings),
+         .kernel = settings.given.contains("machine") ? "" : kernel_name(),
          .zone = settings.zone,
          .gateways = settings.gateways,
          .seeds = settings.recorders,

@@ -410,6 +410,49 @@ TEST_F(Changes, CalendarsThatWereFastForAWhileNeitherKeepAMarkYoungNorMakeItNew)
   EXPECT_EQ(release_if(mark, filter).released_size(), 1);
 }
 
+TEST_F(Changes, AMarkWhoseReportsWereLateIsNotTakenForNew) {
+  universe.run_for(500ms);
+  for (const char* gateway : {"east", "west"}) running.at(gateway).pause();
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(45s);
+  for (const char* gateway : {"east", "west"}) running.at(gateway).resume();
+  universe.run_for(kSettle);
+  MarkFilter filter;
+  filter.set_newer_than_ms(30'000);
+  EXPECT_EQ(release_if(mark, filter).changed_size(), 1);
+  SearchMarks search;
+  search.mutable_filter()->set_older_than_ms(30'000);
+  EXPECT_EQ(ask(search)->total(), 1);
+}
+
+TEST_F(Changes, AMarkThatWasSavedWithNoGatewayIsSurelyNew) {
+  for (const char* gateway : {"east", "west"}) running.erase(gateway);
+  const std::string mark = save_mark({"a", "b", "c"});
+  for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  universe.run_for(kGrace);
+  MarkFilter filter;
+  filter.set_newer_than_ms(30'000);
+  EXPECT_EQ(release_if(mark, filter).released_size(), 1);
+}
+
+TEST_F(Changes, AReleaseWithAVersionSparesAMarkThatWasWidenedSince) {
+  Keep keep = keep_of_new_mark();
+  const auto save = [&] {
+    for (const char* holder : {"a", "b", "c"}) ASSERT_TRUE(ask(keep, holder));
+    universe.run_for(kSettle);
+  };
+  save();
+  ReleaseMarks late;
+  late.add_marks(to_hex(keep.hold().mark().id()));
+  late.set_purge(true);
+  late.set_version(ask(SearchMarks())->as_of().version());
+  keep.mutable_hold()->set_id(user.host().random.id<HoldId>().bytes());
+  keep.mutable_hold()->set_purpose(format::Hold::WIDENED);
+  save();
+  ask(late);
+  EXPECT_EQ(ask(SearchMarks())->total(), 1);
+}
+
 TEST_F(Changes, AnEditThatAPausedGatewayStoresLateDoesNotOverruleALaterOne) {
   running.at("west").calendar_error = 1min;
   for (os::Duration lead{}; lead < 20ms; lead += 500us) {

@@ -146,8 +146,7 @@ TEST_F(Fencing, ASetUpEndsWithNoMarkOnceNoServerHasBeenAddedForAnHour) {
   EXPECT_FALSE(takes_marks("drill"));
 }
 
-// An open bug: see docs/known-issues.md.
-TEST_F(Fencing, DISABLED_TheFirstMarkEndsASetUpThoughNoGatewayRuns) {
+TEST_F(Fencing, TheFirstMarkEndsASetUpThoughNoGatewayRuns) {
   stop({"east", "west"});
   begin_use();
   start_with("drill", "east", "a");

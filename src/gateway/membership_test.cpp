@@ -150,6 +150,25 @@ TEST_F(Membership, WithMostMachinesDeadADrainIsUndoneOnceTheLedgerIsRebuilt) {
   EXPECT_TRUE(takes_marks("a"));
 }
 
+TEST_F(Membership, ALedgerThatIsFoundedAnewUsesNoVersionOfTheLast) {
+  const uint64_t last_version = ask(protocol::SearchMarks())->as_of().version();
+  running.clear();
+  universe.run_for(kSettle);
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) universe.storage(name) = {};
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_recorder(name);
+  for (const char* name : {"east", "west"}) start_gateway(name);
+  universe.run_for(kGrace);
+  protocol::EditMark edit = about<protocol::EditMark>(save_mark({"a", "b", "c"}));
+  universe.run_for(kSettle);
+  (*edit.mutable_facts())["status"] = "open";
+  const auto edited = ask(edit);
+  ASSERT_TRUE(edited) << edited.error().what();
+  EXPECT_GT(ask(protocol::SearchMarks())->as_of().version(), last_version + 1000);
+  (*edit.mutable_facts())["status"] = "fixed";
+  edit.set_version(last_version);
+  EXPECT_FALSE(ask(edit));
+}
+
 TEST_F(Membership, TheSmallerSideOfALongSplitDoesNotTakeItselfForTheCluster) {
   ASSERT_TRUE(drain("a"));
   Drain request;

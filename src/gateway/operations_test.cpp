@@ -462,5 +462,21 @@ TEST_F(Operations, RepairGoesOnWhileTheOnlyGatewayKeepsRestarting) {
   EXPECT_EQ(copies, 3);
 }
 
+TEST_F(Operations, ARecorderWhoseBudgetIsLoweredHandsItsBinOn) {
+  constexpr uint64_t kLowerBytes = 3'000'000;
+  std::vector<std::string> marks;
+  while (marks.size() < 60) marks.push_back(save_mark({"a", "b", "c"}, 100'000));
+  universe.run_for(kGrace);
+  for (const std::string& mark : marks) ASSERT_TRUE(release(mark));
+  start_recorder("a", "", kLowerBytes);
+  universe.run_for(2min);
+  EXPECT_LE(usage_of("a").used_bytes(), kLowerBytes);
+  RestoreMarks undo;
+  undo.mutable_marks()->Add(marks.begin(), marks.end());
+  ASSERT_TRUE(ask(undo));
+  universe.run_for(kGrace);
+  EXPECT_EQ(status().marks().at(MarkSummary::HELD), 60);
+}
+
 }  // namespace
 }  // namespace tickrec::gateway

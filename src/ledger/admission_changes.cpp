@@ -38,6 +38,7 @@ void admit(Judging& judging, std::string_view address) {
 
 void apply(Judging& judging, const Admit& admit) {
   if (is_in_use(judging) && judging.change.token_id().empty()) return;
+  if (admit.by_recorder() && judging.rows.totals().upgraded_unix_ms() != 0) return;
   for (const std::string& address : admit.addresses()) ledger::admit(judging, address);
   if (admit.ends_set_up()) end_set_up(judging.rows);
 }

@@ -7,6 +7,8 @@
 #include "base/error.hpp"
 #include "base/text.hpp"
 
+#include "protocol/spread.hpp"
+
 namespace tickrec::ledger {
 namespace {
 
@@ -18,11 +20,11 @@ size_t useful_count(size_t machines) {
 }
 
 size_t machines_of(std::span<const Candidate> candidates, Candidate::Standing worst) {
-  std::set<std::string_view> machines;
+  protocol::Spread machines;
   for (const Candidate& candidate : candidates) {
-    if (candidate.standing <= worst) machines.insert(candidate.recorder.machine());
+    if (candidate.standing <= worst) machines.add(candidate.recorder);
   }
-  return machines.size();
+  return machines.machines();
 }
 
 }  // namespace
@@ -104,7 +106,7 @@ std::vector<RecorderInfo> choose_keepers(std::span<const Candidate> candidates) 
                         useful_count(machines_of(candidates, Standing::kSeatedButUnfit))));
 
   std::vector<RecorderInfo> chosen;
-  std::set<std::string_view> machines;
+  protocol::Spread machines;
   std::map<std::string_view, size_t> in_zone;
   const auto rank = [&](const Candidate& candidate) {
     return std::tuple(candidate.standing == Standing::kSeatedButUnfit,
@@ -114,12 +116,13 @@ std::vector<RecorderInfo> choose_keepers(std::span<const Candidate> candidates) 
   while (chosen.size() < wanted) {
     const Candidate* best = nullptr;
     for (const Candidate& candidate : candidates) {
-      if (machines.contains(candidate.recorder.machine())) continue;
+      if (machines.has_machine(candidate.recorder)) continue;
       if (best == nullptr || rank(candidate) < rank(*best)) best = &candidate;
     }
-    TICKREC_ASSERT(best != nullptr);
+    if (best == nullptr)
+      break;  // Two were counted whose names have turned out to be of one machine.
     chosen.push_back(best->recorder);
-    machines.insert(best->recorder.machine());
+    machines.add(best->recorder);
     ++in_zone[best->recorder.zone()];
   }
   std::ranges::sort(chosen, {}, &RecorderInfo::id);

@@ -252,8 +252,10 @@ void apply(Judging& judging, const Enrol& enrol) {
     const int known_windows = row.windows_size();
     for (const MarkRow::Window& window : saved.windows()) {
       const Bytes& hold = window.hold().id();
-      if (find_window(row, hold) == row.windows().end() && !rows.has(withdrawal_key(id, hold)))
-        *row.add_windows() = window;
+      if (find_window(row, hold) != row.windows().end() || rows.has(withdrawal_key(id, hold)))
+        continue;
+      *row.add_windows() = window;
+      if (window.hold().purpose() == format::Hold::WIDENED) set_version(row, judging.context);
     }
     if (row.has_mark() && row.windows_size() == known_windows) continue;
     if (!row.has_mark()) {
@@ -263,6 +265,8 @@ void apply(Judging& judging, const Enrol& enrol) {
     if (known_windows == 0 && row.windows_size() > 0) {
       *row.mutable_enrolled() = judging.stamp();
       saved.has_age_ms() ? row.set_age_ms(saved.age_ms()) : row.clear_age_ms();
+      saved.has_saved_after_unix_ms() ? row.set_saved_after_unix_ms(saved.saved_after_unix_ms())
+                                      : row.clear_saved_after_unix_ms();
     }
     rows.put(mark_key(id), row);
   }

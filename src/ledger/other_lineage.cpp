@@ -42,6 +42,7 @@ void take_mark(Judging& judging, MarkRow mark) {
     return;
   Enrol enrol;
   mark.clear_age_ms();
+  mark.clear_saved_after_unix_ms();
   *enrol.add_marks() = std::move(mark);
   apply(judging, enrol);
 }

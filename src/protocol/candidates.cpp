@@ -10,6 +10,11 @@ namespace {
 // One recorder that fails says nothing of its zone, but two do.
 constexpr int kLossesThatEndAZone = 2;
 
+void add_to(Spread& spread, const Candidate& candidate) {
+  candidate.is_unknown() ? spread.add(candidate.machine(), candidate.info.zone())
+                         : spread.add(candidate.info);
+}
+
 }  // namespace
 
 void Candidates::learn(const RecorderInfo& info) {
@@ -28,8 +33,7 @@ void Candidates::correct(const os::Address& address, const RecorderInfo& info) {
 Spread Candidates::spread(std::initializer_list<State> states) const {
   Spread covered;
   for (const Candidate& candidate : candidates_) {
-    if (std::ranges::count(states, candidate.state) > 0)
-      covered.add(candidate.machine(), candidate.info.zone());
+    if (std::ranges::count(states, candidate.state) > 0) add_to(covered, candidate);
   }
   return covered;
 }
@@ -59,7 +63,7 @@ size_t Candidates::zones_needed() const {
   }
   for (const Candidate& candidate : candidates_) {
     if (candidate.state == State::kUntried && losses[candidate.info.zone()] < kLossesThatEndAZone)
-      reachable.add(candidate.machine(), candidate.info.zone());
+      add_to(reachable, candidate);
   }
   return std::min<size_t>(copies_, std::max(fewest_zones(), reachable.zones()));
 }
@@ -81,7 +85,9 @@ Candidate* Candidates::best_addition(const Spread& covered) {
   const bool needs_zone = covered.zones() < zones_needed();
   Candidate* fallback = nullptr;
   for (Candidate& candidate : candidates_) {
-    if (candidate.state != State::kUntried || covered.has_machine(candidate.machine())) continue;
+    if (candidate.state != State::kUntried || covered.has_machine(candidate.machine()) ||
+        covered.has_machine(candidate.info))
+      continue;
     if (!needs_zone || !covered.has_zone(candidate.info)) return &candidate;
     const bool may_help = covered.machines() < copies_ || candidate.is_unknown();
     if (fallback == nullptr && may_help) fallback = &candidate;

@@ -83,6 +83,7 @@ struct Copy {
   Recorder* recorder;
   uint32_t listing = 0;  // On a gateway: the recorder's listing that last named it.
   Condition condition = Condition::kWhole;
+  os::Time made_by = os::Time::min();  // On a gateway: as its newest report says, if that does.
 
   bool whole() const { return condition == Condition::kWhole; }
   // Perhaps: a failing disk is worth a try.
@@ -100,7 +101,7 @@ template <typename Recorder>
 struct Replicated {
   os::Time first_seen;
   os::Time last_copied;
-  std::optional<os::Time> made;  // When its maker last got a copy held, if that is known.
+  std::optional<os::Time> made;  // Its maker last got a copy held no later, if that is known.
   bool lost_a_copy = false;      // For certain: its recorder came back without it, or was replaced.
   bool from_listing = false;     // It was there before this server heard its recorder.
   std::vector<Copy<Recorder>> copies;  // In order of recorder id.

@@ -115,8 +115,9 @@ class RepairPlanner {
 
   std::optional<Step> plan() {
     std::optional<Step> step = copy_holds(Need::kPressing);
+    if (!step) step = drop_spares(Need::kPressing);
     if (!step) step = copy_holds(Need::kAny);
-    if (!step) step = drop_spares();
+    if (!step) step = drop_spares(Need::kAny);
     return step;
   }
   // If there was no step: when there may be one, even if nothing is heard in the meantime.
@@ -236,8 +237,8 @@ class RepairPlanner {
       const size_t urgency = recorder->crowded() && !recorder->nearly_full()
                                  ? SIZE_MAX - position_on(fleet_.ring(), recorder->id)
                                  : 0;
-      return std::tuple(recorder->nearly_full(), urgency, !recorder->roomy(),
-                        std::hash<RecorderId>()(recorder->id) ^ wish_.seed);
+      return std::tuple(recorder->usage.excess_bin_bytes() > 0, recorder->nearly_full(), urgency,
+                        !recorder->roomy(), std::hash<RecorderId>()(recorder->id) ^ wish_.seed);
     });
     std::vector<const Recorder*> keepers;
     Spread spread;
@@ -251,12 +252,14 @@ class RepairPlanner {
     return keepers;
   }
 
-  std::optional<Step> drop_spares() {
+  // A full zone may refuse a copy for ever, so the spares of a hold that lacks only that go first.
+  std::optional<Step> drop_spares(Need need) {
     std::optional<Step> step;
     for (const Hold* each : holds_) {
       const Hold& hold = *each;
       if (hold.copies.size() <= goal_.machines) continue;
-      if (!goal_.met_by(hold.standing())) continue;
+      if (!is_spread_enough(fleet_, goal_, hold)) continue;
+      if (need == Need::kPressing && goal_.met_by(hold.standing())) continue;
       const std::vector<const Recorder*> keepers = keepers_of(hold);
       Spread kept;
       for (const Recorder* keeper : keepers) kept.add(keeper->info);

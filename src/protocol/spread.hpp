@@ -22,12 +22,25 @@ class Spread {
     machines_.push_back(machine);
     if (!has_zone(zone)) zones_.push_back(zone);
   }
-  bool has_machine(std::string_view name) const { return has(machines_, name); }
+  bool has_machine(std::string_view name) const {
+    return has(machines_, name) || has(aliases_, name);
+  }
   // True of no name: a recorder that names no zone may be in any, so a copy there adds none.
   bool has_zone(std::string_view name) const { return name.empty() || has(zones_, name); }
 
-  void add(const RecorderInfo& recorder) { add(recorder.machine(), recorder.zone()); }
-  bool has_machine(const RecorderInfo& recorder) const { return has_machine(recorder.machine()); }
+  // Recorders that have a machine's name or a kernel in common are on one machine.
+  void add(const RecorderInfo& recorder) {
+    if (!has_machine(recorder)) add(recorder.machine(), recorder.zone());
+    if (recorder.kernel().empty()) return;
+    for (const std::string_view name :
+         {std::string_view(recorder.machine()), std::string_view(recorder.kernel())}) {
+      if (!has_machine(name)) aliases_.push_back(name);
+    }
+  }
+  bool has_machine(const RecorderInfo& recorder) const {
+    return has_machine(recorder.machine()) ||
+           (!recorder.kernel().empty() && has_machine(recorder.kernel()));
+  }
   bool has_zone(const RecorderInfo& recorder) const { return has_zone(recorder.zone()); }
 
   size_t machines() const { return machines_.size(); }
@@ -41,6 +54,7 @@ class Spread {
   }
 
   Names machines_;
+  Names aliases_;  // Of those machines.
   Names zones_;
 };
 

@@ -16,6 +16,7 @@
 #include "recorder/repair/borrower.hpp"
 #include "recorder/repair/gatewayless_repair.hpp"
 #include "recorder/repair/repairer.hpp"
+#include "recorder/repair/start_fetcher.hpp"
 #include "recorder/reporters.hpp"
 #include "recorder/store/listing.hpp"
 #include "recorder/store/requests.hpp"
@@ -77,6 +78,7 @@ class Recorder::Service {
     info_.set_address(options_.advertise ? options_.advertise(server_.address())
                                          : server_.address());
     info_.set_machine(options_.machine);
+    info_.set_kernel(options_.kernel);
     info_.set_zone(options_.zone);
     add_routes();
     tasks_.spawn(start());
@@ -162,6 +164,7 @@ class Recorder::Service {
     reporters_.emplace(
         host_, *store_, [this] { return blank_inventory(); },
         [this](const protocol::Inventory::Reply& reply) {
+          member_->note_gateway();
           member_->revocations().hear_from_gateway(reply);
           if (!is_fenced()) member_->admission().hear_of(reply.admitted_to());
           gatewayless_repair_->hear_from_gateway(reply);
@@ -178,6 +181,7 @@ class Recorder::Service {
                          }});
     member_->start();
     borrower_.emplace(host_, *store_, *directory_);
+    start_fetcher_.emplace(host_, *store_, info_, *directory_);
     repairer_.emplace(host_, *store_, info_, reporters_->gateways(), *directory_, options_.copies);
     gatewayless_repair_.emplace(host_, *store_, info_, *directory_, *repairer_, options_.copies,
                                 std::bind_front(&Service::count_holds, this));
@@ -314,7 +318,9 @@ class Recorder::Service {
       bulk_senders_.join(session);
       reply.set_quiet(bulk_senders_.is_small());
     }
-    const std::set<ObjectId> missing = co_await store_->store(std::move(request));
+    const Store::Stored taken = co_await store_->store(std::move(request));
+    const std::set<ObjectId>& missing = taken.missing;
+    for (const Step step : taken.passed_over) reply.add_passed_over(step.number());
     for (const ObjectId& id : missing) reply.add_missing(id.bytes());
     if (!missing.empty()) reply.set_pause_ms(awaited_.pause() / 1ms);
     const StoredSession* stored = store_->history.find(session);
@@ -339,6 +345,8 @@ class Recorder::Service {
         std::ranges::count(diverged_builds_, request.hold().session().build()) > 0;
     const bool gives_way = request.hold().purpose() >= format::Hold::SHORTCUT && is_bulky(request);
     const bool is_awaited = request.hold().purpose() <= format::Hold::SHORTCUT && !request.repair();
+    const bool is_new_mark = request.hold().purpose() == format::Hold::WINDOW && !request.repair();
+    const HoldId hold(request.hold().id());
     Answer<protocol::Keep> keeping = store_->keep(std::move(request));
     if (gives_way) keeping = follow_ups_.pass(std::move(keeping));
     protocol::Keep::Reply reply = co_await keeping;
@@ -348,6 +356,8 @@ class Recorder::Service {
     reply.set_build_has_diverged(has_diverged);
     reply.set_settling(store_->is_settling(reporters_->all_failing()));
     if (is_awaited && !reply.missing().empty()) awaited_.note(reply.missing_size());
+    if (is_new_mark && reply.answer() == protocol::Keep::Reply::HELD)
+      start_fetcher_->follow(session, hold);
     if (borrow) borrower_->borrow(session, to_ids<ObjectId>(reply.missing()));
     co_return reply;
   }
@@ -566,6 +576,7 @@ class Recorder::Service {
   std::optional<Member> member_;
   google::protobuf::RepeatedPtrField<Bytes> diverged_builds_;  // As a gateway last said.
   std::optional<Borrower> borrower_;
+  std::optional<StartFetcher> start_fetcher_;
   std::optional<Repairer> repairer_;
   std::optional<GatewaylessRepair> gatewayless_repair_;
   os::Scope tasks_;

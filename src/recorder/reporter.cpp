@@ -15,6 +15,7 @@ using protocol::kHeartbeat;
 // A gateway that is only slow is waited for: to send again would make it slower.
 constexpr os::Duration kTimeout = 2min;
 constexpr os::Duration kFirstRetry = 250ms;
+constexpr os::Duration kLate = 2s;
 constexpr uint64_t kQuietFailures = 10;  // At a gateway that has never answered.
 // An inventory then fits in a socket's buffer, and holds a gateway up for about a millisecond.
 constexpr int kEntriesOfAKind = 200;
@@ -43,7 +44,7 @@ Reporter::~Reporter() { store_.changes.remove(backlog_); }
 
 os::Task<> Reporter::run() {
   start_over();
-  for (;;) {
+  for (bool is_repeat = false;;) {
     const Inventory inventory = co_await next_inventory();
     const os::Time sent = host_.loop.now();
     const std::optional<Inventory::Reply> reply = co_await deliver(inventory);
@@ -66,6 +67,7 @@ os::Task<> Reporter::run() {
     if (!owner_.heard(gateway_, *reply)) break;
     period_ = protocol::heartbeat_of(*reply);
     if (inventory.more()) continue;
+    is_repeat = !is_repeat && host_.loop.now() > sent + kLate && repeat_new_holds(inventory);
     const os::Time gap_ends = sent + std::chrono::milliseconds(reply->news_gap_ms());
     while (!backlog_.wanted_now && host_.loop.now() < std::min(gap_ends, heartbeat_))
       co_await backlog_.grew.wait_until(std::min(gap_ends, heartbeat_));
@@ -106,8 +108,32 @@ os::Task<Inventory> Reporter::next_inventory() {
   if (std::exchange(backlog_.sessions_due, false)) co_await add_sessions(inventory);
   // A hold that was released is never listed as dropped ahead of its tombstone.
   add_tombstones(inventory);
-  if (!store_.tombstones.has_published_after(backlog_.tombstones_sent)) add_holds(inventory);
+  if (store_.tombstones.has_published_after(backlog_.tombstones_sent)) co_return inventory;
+  // A gateway cannot tell how long a first inventory has waited, and so how old its holds are.
+  if (inventory.first() && has_timed_holds()) {
+    inventory.set_more(true);
+  } else {
+    add_holds(inventory);
+  }
   co_return inventory;
+}
+
+bool Reporter::has_timed_holds() const {
+  return std::ranges::any_of(backlog_.holds, [this](const HoldId& id) {
+    const Copy* copy = store_.holds.find(id);
+    return copy != nullptr && copy->made != os::Time::min();
+  });
+}
+
+// It lets the gateway narrow their ages down. It returns whether there were any.
+bool Reporter::repeat_new_holds(const Inventory& late) {
+  bool has_any = false;
+  for (const protocol::HoldEntry& entry : late.holds()) {
+    if (!entry.has_age_ms()) continue;
+    backlog_.holds.emplace(entry.hold().id());
+    has_any = backlog_.wanted_now = true;
+  }
+  return has_any;
 }
 
 void Reporter::add_tombstones(Inventory& inventory) {

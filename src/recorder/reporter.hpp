@@ -29,6 +29,8 @@ class Reporter {
   os::Task<> run();
   void start_over();
   os::Task<protocol::Inventory> next_inventory();
+  bool has_timed_holds() const;
+  bool repeat_new_holds(const protocol::Inventory& late);
   void add_tombstones(protocol::Inventory& inventory);
   void add_holds(protocol::Inventory& inventory);
   os::Task<> add_sessions(protocol::Inventory& inventory);

@@ -218,7 +218,7 @@ class World {
     row.set_joined(true);
     row.set_state(state);
     protocol::CatchUp news;
-    news.set_entry(UINT32_MAX);
+    news.set_entry(INT64_MAX);
     news.set_own_row(row.SerializeAsString());
     ask(machine, news);
   }

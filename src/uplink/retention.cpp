@@ -67,6 +67,11 @@ std::vector<Entry*> Retention::select(History::Entries& entries, Predicate wante
 }
 
 void Retention::free_what_is_safe(Step anchor) {
+  // A recorder that has passed over a base evicts the log after it first, and may need it again.
+  for (const auto& [number, entry] : history_.resident()) {
+    if (entry.kind() == Piece::BASE && !streams_.is_safe(entry))
+      anchor = std::min(anchor, entry.steps().first);
+  }
   const auto unneeded = [&](const Entry& entry) {
     const os::Duration age = session_.now() - entry.added;
     if (age < kUnsyncedFor) return false;

@@ -22,7 +22,7 @@ constexpr os::Duration kHeartbeat = 20s;
 // A recorder that takes longer over a batch is lagging, and another is brought in.
 constexpr os::Duration kAllowedLag = 2s;
 constexpr os::Duration kAllowedLagPerByte = 200ns;  // 5 MB/s.
-// To a recorder that had no room for any base. An offer that it passes over costs one small call.
+// To a recorder that had no room for a base. An offer that it passes over costs one small call.
 constexpr os::Duration kBaseOfferInterval = 20s;
 // After an ended room's backlog found no room. The recorder meanwhile takes the session for silent,
 // and so lets live rooms' bases have its space.
@@ -81,6 +81,7 @@ os::Task<> Stream::run() {
 Stream::Batch Stream::next_batch() {
   History::Entries& resident = history_.resident();
   std::erase_if(taken_, [&](uint64_t number) { return !resident.contains(number); });
+  std::erase_if(passed_over_, [&](uint64_t number) { return !resident.contains(number); });
 
   Batch batch;
   *batch.request.mutable_session() = session_.info;
@@ -121,18 +122,42 @@ void Stream::note_stored(const protocol::Store::Reply& reply,
   }
   // Something is missing only if it was shed on the way, and the rest is then sent again.
   if (reply.missing().empty()) taken_.insert(entries.begin(), entries.end());
+  if (reply.missing().empty()) note_passed_over(reply, entries);
   tight_ = reply.tight();
   disk_ = reply.disk();
   offer_bases_if_due(reply.lacks_base());
 }
 
+void Stream::note_passed_over(const protocol::Store::Reply& reply,
+                              const std::vector<uint64_t>& entries) {
+  std::optional<Step> first_made_up;
+  for (const uint64_t number : entries) {
+    const auto base = history_.resident().find(number);
+    if (base == history_.resident().end() || base->second.kind() != format::Piece::BASE) continue;
+    const Step step = base->second.steps().first;
+    if (std::ranges::count(reply.passed_over(), step.number()) > 0) {
+      passed_over_.insert(number);
+    } else if (passed_over_.erase(number) > 0) {
+      first_made_up = std::min(step, first_made_up.value_or(step));
+    }
+  }
+  if (!first_made_up) return;
+  // It had no reason to keep the log while it lacked that base.
+  for (const auto& [number, entry] : history_.resident()) {
+    if (entry.kind() == format::Piece::LOG && entry.steps().last >= *first_made_up)
+      taken_.erase(number);
+  }
+}
+
 void Stream::offer_bases_if_due(bool lacks_base) {
-  offer_bases_at_ =
-      lacks_base ? std::min(offer_bases_at_, session_.now() + kBaseOfferInterval) : os::kNever;
+  offer_bases_at_ = lacks_base || !passed_over_.empty()
+                        ? std::min(offer_bases_at_, session_.now() + kBaseOfferInterval)
+                        : os::kNever;
   if (session_.now() < offer_bases_at_) return;
   offer_bases_at_ = os::kNever;
   for (const auto& [number, entry] : history_.resident()) {
-    if (entry.kind() == format::Piece::BASE) taken_.erase(number);
+    if (entry.kind() == format::Piece::BASE && (lacks_base || passed_over_.contains(number)))
+      taken_.erase(number);
   }
 }
 

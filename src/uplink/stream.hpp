@@ -27,6 +27,10 @@ class Stream {
   // What the recorder took may be unsynced, so it counts only until the recorder fails, restarts
   // or evicts the session.
   bool has_taken(const Entry& entry) const { return taken_.contains(entry.number); }
+  // A base that it passed over is out of the stream's way, but is no copy.
+  bool has_stored(const Entry& entry) const {
+    return has_taken(entry) && !passed_over_.contains(entry.number);
+  }
   // It had everything a moment ago, and is in no trouble.
   bool current() const { return caught_up_ && !troubled(); }
   // It has everything now, and knows it if the session is over.
@@ -59,6 +63,7 @@ class Stream {
 
   os::Task<> run();
   Batch next_batch();
+  void note_passed_over(const protocol::Store::Reply& reply, const std::vector<uint64_t>& entries);
   void offer_bases_if_due(bool lacks_base);
   bool lacks_anything() const;
   os::Task<> back_off(std::string problem);
@@ -70,6 +75,7 @@ class Stream {
   bool replacement_;  // Until it has first caught up.
   os::Signal& changed_;
   std::set<uint64_t> taken_;
+  std::set<uint64_t> passed_over_;
   uint64_t boot_ = 0;
   bool caught_up_ = false;
   bool troubled_ = false;
@@ -79,7 +85,7 @@ class Stream {
   bool tight_ = false;
   protocol::DiskSpeed disk_;
   os::Time left_until_ = os::Time::min();
-  os::Time offer_bases_at_ = os::kNever;  // Again, to a recorder that has none.
+  os::Time offer_bases_at_ = os::kNever;  // Again, to a recorder that lacks some.
   // Soon at first, since most failures are one broken connection. A recorder that is back is found
   // within about a second.
   protocol::Backoff backoff_{std::chrono::milliseconds(75), std::chrono::milliseconds(1200)};

@@ -4,6 +4,7 @@
 
 #include "base/log.hpp"
 #include "protocol/press_lock.hpp"
+#include "protocol/spread.hpp"
 
 namespace tickrec::uplink {
 namespace {
@@ -48,15 +49,18 @@ Streams::Streams(LiveSession& session, History& history, RecorderPool& pool,
 template <typename Predicate>
 std::set<std::string> Streams::machines_that(Predicate qualifies) const {
   std::set<std::string> machines;
+  protocol::Spread spread;
   for (const Stream& stream : streams_) {
-    if (std::invoke(qualifies, stream)) machines.insert(stream.machine());
+    if (!std::invoke(qualifies, stream) || spread.has_machine(stream.recorder())) continue;
+    machines.insert(stream.machine());
+    if (!stream.recorder().machine().empty()) spread.add(stream.recorder());
   }
   return machines;
 }
 
 bool Streams::is_safe(const Entry& entry) const {
   const size_t needed = entry.from_client() ? 1 : session_.options.copies;
-  const auto has_it = [&](const Stream& stream) { return stream.has_taken(entry); };
+  const auto has_it = [&](const Stream& stream) { return stream.has_stored(entry); };
   return machines_that(has_it).size() >= needed;
 }
 
@@ -118,8 +122,11 @@ os::Task<> Streams::manage() {
   while (true) {
     if (object_sender_.pacer().spreading() && session_.now() >= speed_up_at)
       object_sender_.pacer().spread(kLaterSpeedUp * slowest_rate(session_));
-    if (!established_ && history_.latest(format::Piece::BASE) != nullptr)
-      established_ = is_safe(*history_.latest(format::Piece::BASE));
+    if (const Entry* base = history_.latest(format::Piece::BASE);
+        !established_ && base != nullptr) {
+      const auto has_it = [&](const Stream& stream) { return stream.has_taken(*base); };
+      established_ = machines_that(has_it).size() >= session_.options.copies;
+    }
     if (established_ || session_.ended) object_sender_.pacer().hurry();
     suspect_laggards();
     retire_surplus();
@@ -151,10 +158,12 @@ void Streams::suspect_laggards() {
 
 void Streams::retire_surplus() {
   if (!flowing()) return;
-  std::set<std::string> kept;
+  protocol::Spread kept;
   const size_t retired = streams_.remove_if([&](const Stream& stream) {
-    return !stream.current() || kept.size() == session_.options.copies ||
-           !kept.insert(stream.machine()).second;
+    const bool is_surplus = !stream.current() || kept.machines() == session_.options.copies ||
+                            kept.has_machine(stream.recorder());
+    if (!is_surplus) kept.add(stream.recorder());
+    return is_surplus;
   });
   if (retired == 0 && std::exchange(settled_, true)) return;
   for (const Stream& stream : streams_) pool_.prefer(stream.recorder());
@@ -165,13 +174,18 @@ void Streams::retire_surplus() {
 // Adds the first recorder that is on a new machine, and in a new zone if there is one.
 bool Streams::add_from(const std::vector<RecorderInfo>& recorders) {
   const std::set<std::string> machines = machines_that(is_sound);
+  protocol::Spread sound;
   std::set<std::string> zones;
   for (const Stream& stream : streams_) {
-    if (is_sound(stream)) zones.insert(stream.recorder().zone());
+    if (!is_sound(stream)) continue;
+    zones.insert(stream.recorder().zone());
+    if (!stream.recorder().machine().empty()) sound.add(stream.recorder());
   }
   const RecorderInfo* best = nullptr;
   for (const RecorderInfo& recorder : recorders) {
-    if (machines.contains(recorder.machine()) || find(recorder.address()) != nullptr) continue;
+    if (machines.contains(recorder.machine()) || sound.has_machine(recorder) ||
+        find(recorder.address()) != nullptr)
+      continue;
     if (best == nullptr || (zones.contains(best->zone()) && !zones.contains(recorder.zone())))
       best = &recorder;
   }

@@ -29,5 +29,17 @@ TEST_F(TightDisks, SaveAPressWhoseBaseTheyHadPassedOver) {
   expect_saved(mark);
 }
 
+TEST_F(TightDisks, GetTheBaseThatTheyPassedOverOnceTheyHaveRoom) {
+  options.base_interval_s = 30;
+  recorder_options.budget_bytes = 200'000'000;
+  universe.storage("r0").capacity_bytes = 3'400'000;
+  start_all(3);
+  play(2min);
+  universe.storage("r0").capacity_bytes = recorder_options.budget_bytes;
+  play(1min);
+  EXPECT_TRUE(end());
+  expect_rerun(pieces_on({"r0:1"}), {Step(0), room.step()}, {"r0:1"});
+}
+
 }  // namespace
 }  // namespace tickrec::uplink

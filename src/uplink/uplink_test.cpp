@@ -710,5 +710,20 @@ TEST_P(Havoc, EveryPressIsSavedAndTheLogIsWhole) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Havoc, testing::Range<uint64_t>(0, 20));
 
+TEST(Machines, RecordersOnOneKernelAreOne) {
+  TestRig rig;
+  rig.start_all(3);
+  rig.recorder_options.kernel = "kernel-1";
+  for (const char* address : {"r0:1", "r1:1"}) rig.start_recorder(address);
+  rig.play(10s);
+  const MarkId mark = rig.press();
+  rig.play(10s);
+  EXPECT_FALSE(rig.answers.contains(mark));
+  rig.recorder_options.kernel = "kernel-2";
+  rig.start_recorder("r1:1");
+  rig.play(30s);
+  rig.expect_saved(mark);
+}
+
 }  // namespace
 }  // namespace tickrec::uplink

@@ -144,6 +144,31 @@ TEST_F(WithoutGateways, WithATenthCutOffEveryMarkInReachIsFoundAndNoneIsSaidNotT
   EXPECT_THAT(refusal(MarkId().hex()), HasSubstr("30 of the recorders cannot be heard"));
 }
 
+TEST_F(WithoutGateways, MarksAreRepairedWithNearlyHalfOfALargeFleetLost) {
+  constexpr size_t kLost = 11;
+  start({.recorder_machines = 24});
+  std::vector<Saved> marks;
+  for (size_t first = 0; first < addresses.size(); ++first) marks.push_back(save(first));
+  universe.run_for(30s);
+  gateway().process.reset();
+  std::vector<os::Address> left;
+  for (size_t i = 0; i < addresses.size(); ++i) {
+    if (i % 3 != 0 && i - left.size() < kLost) {
+      studio->node_at(addresses[i]).process.reset();
+    } else {
+      left.push_back(addresses[i]);
+    }
+  }
+  universe.run_for(2min);
+  for (const Saved& mark : marks) {
+    protocol::ListHolds question;
+    question.set_mark(mark.id.bytes());
+    int copies = 0;
+    for (const os::Address& recorder : left) copies += ask(recorder, question).holds_size();
+    EXPECT_GE(copies, 3);
+  }
+}
+
 TEST_F(WithoutGateways, APrefixMustHaveOneMatch) {
   start({.recorder_machines = 100});
   gateway().process.reset();

@@ -11,14 +11,38 @@ using namespace std::chrono_literals;
 using ledger::Canvass;
 
 constexpr uint64_t kVotesToAnAutopsy = 23;
+constexpr os::Duration kTimeToPurge = 1min;
 
 }  // namespace
 
+// A recorder's word is not enough. A new hold must have been offered to it, on which it has not yet
+// had the time and the answer to act.
+void LedgerTap::judge_early_purge(const Call& call, const ledger::PurgeEarly& early) {
+  const auto offer = new_hold_offered_.find(call.from);
+  if (offer == new_hold_offered_.end()) return;
+  const auto answer = purge_answered_.find(call.from);
+  if (answer != purge_answered_.end() && answer->second > offer->second + kTimeToPurge) return;
+  for (const Bytes& mark : early.marks()) crowded_out_.emplace(mark);
+}
+
+void LedgerTap::on_reply(const Call& call, const ledger::Submit& request) {
+  const auto change = format::parse<ledger::Change>(request.change(), "it");
+  const auto is_purged = [this](const Bytes& mark) { return purged_.contains(MarkId(mark)); };
+  if (std::ranges::any_of(change.purge_early().marks(), is_purged))
+    purge_answered_[call.from] = call.sent;
+}
+
 void LedgerTap::on_request(const Call& call) {
+  if (const auto keep = protocol::request_in<protocol::Keep>(call.payload);
+      keep && !keep->repair()) {
+    if (const auto to = studio_.recorder_options.find(call.to);
+        to != studio_.recorder_options.end())
+      new_hold_offered_[to->second.machine] = studio_.universe.now();
+  }
   if (const auto submit = protocol::request_in<ledger::Submit>(call.payload)) {
     given_up_.insert(submit->given_up().begin(), submit->given_up().end());
     const auto change = format::parse<ledger::Change>(submit->change(), "it");
-    for (const Bytes& mark : change.purge_early().marks()) crowded_out_.emplace(mark);
+    if (change.has_purge_early()) judge_early_purge(call, change.purge_early());
     referee_.require(!change.has_purge_early() || !studio_.is_clone(call.from),
                      "rule 30: {}, a copy of another server, asks for a purge", call.from);
   }
@@ -151,7 +175,8 @@ void LedgerTap::check_purge(const Proposal& proposal, const MarkId& mark) {
   const bool is_due = *in_bin >= studio_.shape.ledger.bin_time;
   referee_.reach(is_due ? "a mark's time in the bin ended" : "a full bin had a mark purged");
   referee_.require(is_due || crowded_out_.contains(mark),
-                   "rule 28: mark {} is purged after {} s in the bin", mark, *in_bin / 1s);
+                   "rule 28: mark {} is purged after {} s in the bin, for no new mark", mark,
+                   *in_bin / 1s);
 }
 
 void LedgerTap::check_enrolment(const MarkId& mark, const Bytes& row) {

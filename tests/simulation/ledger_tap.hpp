@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ledger/agreement.pb.h"
+#include "ledger/state.pb.h"
 #include "simulation/referee.hpp"
 
 namespace tickrec::simulation {
@@ -16,6 +17,7 @@ class LedgerTap {
   void on_request(const Call& call);
   void on_reply(const Call& call, const ledger::Canvass& request,
                 const ledger::Canvass::Reply& reply);
+  void on_reply(const Call& call, const ledger::Submit& request);
 
  private:
   struct Proposal {
@@ -25,6 +27,7 @@ class LedgerTap {
     std::set<std::string> accepted_on;  // Machines. A leader's own vote is taken on trust.
   };
 
+  void judge_early_purge(const Call& call, const ledger::PurgeEarly& early);
   void check_chosen(const ledger::Head& head);
   void check_quorum(const Proposal& proposal);
   void check_proposal(const Proposal& proposal, const ledger::Head& previous);
@@ -36,11 +39,13 @@ class LedgerTap {
 
   Studio& studio_;
   Referee& referee_;
-  std::map<Bytes, Proposal> proposals_;              // By hash.
-  std::map<std::array<uint64_t, 3>, Bytes> chosen_;  // Hashes, by lineage and number.
-  std::set<MarkId> crowded_out_;                     // Of a bin that a recorder said was full.
-  std::set<MarkId> purged_;                          // By an entry that was chosen.
-  std::set<Bytes> given_up_;                         // Recorders, by an operator.
+  std::map<Bytes, Proposal> proposals_;               // By hash.
+  std::map<std::array<uint64_t, 3>, Bytes> chosen_;   // Hashes, by lineage and number.
+  std::set<MarkId> crowded_out_;                      // By a new mark.
+  std::set<MarkId> purged_;                           // By an entry that was chosen.
+  std::set<Bytes> given_up_;                          // Recorders, by an operator.
+  std::map<std::string, os::Time> new_hold_offered_;  // These two are the last, by machine.
+  std::map<std::string, os::Time> purge_answered_;
   uint64_t votes_ = 0;
 };
 

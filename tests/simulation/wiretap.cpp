@@ -134,8 +134,9 @@ void Wiretap::check_tombstone(const Call& call, const format::Tombstone& tombsto
   seen->second.withdrawn = true;
 }
 
-void Wiretap::on(const Call& /*call*/, const ledger::Submit& /*request*/,
+void Wiretap::on(const Call& call, const ledger::Submit& request,
                  const ledger::Submit::Reply& reply) {
+  ledger_tap_.on_reply(call, request);
   if (format::parse<ledger::Answer>(reply.answer(), "it").refusal() == ledger::Answer::FULL)
     referee_.ledger_was_full = true;
 }

@@ -23,15 +23,16 @@ bool has_news(const Mark& mark) {
 }
 
 // Enough for a list to show the mark after its last copy has gone.
-ledger::MarkRow row_for(const Mark& mark, os::Time now) {
+ledger::MarkRow row_for(const Mark& mark, const Now& now) {
   ledger::MarkRow row;
   format::MarkInfo& info = *row.mutable_mark() = mark.info;
   info.clear_backtrace();
   info.clear_obstacle();
   *row.mutable_session() = mark.session;
   row.mutable_session()->clear_set_up_readings();
-  if (const std::optional<uint64_t> age_ms = timed_by_holders_ms(mark, now))
-    row.set_age_ms(*age_ms);
+  const Timing timing = timed_by_holders(mark, now);
+  if (timing.age_ms) row.set_age_ms(*timing.age_ms);
+  if (timing.saved_after_unix_ms) row.set_saved_after_unix_ms(*timing.saved_after_unix_ms);
   for (const KnownHold& known : mark.holds) {
     if (!wants_enrolling(known)) continue;
     ledger::MarkRow::Window& window = *row.add_windows();
@@ -48,7 +49,7 @@ ledger::MarkRow row_for(const Mark& mark, os::Time now) {
 }
 
 // A press that was only ever withdrawn gets no row.
-ledger::Enrol news_of(const Mark& mark, os::Time now) {
+ledger::Enrol news_of(const Mark& mark, const Now& now) {
   ledger::Enrol news;
   if (mark.purge() != nullptr) return news;
   if (mark.window() != nullptr) *news.add_marks() = row_for(mark, now);
@@ -109,7 +110,7 @@ os::Task<> Enroller::enrol(std::vector<MarkId> marks) {
     for (size_t bytes = 0; next != marks.end() && bytes < kBatchBytes; ++next) {
       const Mark* mark = index_.marks().find(*next);
       if (mark == nullptr) continue;
-      const ledger::Enrol news = news_of(*mark, host_.loop.now());
+      const ledger::Enrol news = news_of(*mark, {host_.loop.now(), proposer_.feed().clock()});
       bytes += news.ByteSizeLong();
       change.mutable_enrol()->MergeFrom(news);
     }

@@ -40,6 +40,8 @@ struct Recorder : protocol::RecorderCondition {
   // Our place in its inventories.
   uint64_t boot = 0;
   uint64_t sequence = 0;
+  // Its next inventory is written after this, since it first waits for the reply to the last.
+  std::optional<os::Time> writes_after;
   uint32_t listing = 0;     // Counts full listings. A copy that the newest one left out is gone.
   bool listed = false;      // The newest listing is complete.
   uint64_t ticket = 0;      // That of its newest complete report: see ReportNow.

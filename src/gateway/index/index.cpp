@@ -99,12 +99,14 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
   fleet_.describe(recorder, inventory.recorder(), inventory.usage());
   if (inventory.first()) {
     ++recorder.listing;
+    recorder.writes_after.reset();
     recorder.listed = false;
   }
 
   for (const std::string& token_id : inventory.revoked_tokens()) revoke(token_id);
   for (const Bytes& id : inventory.dropped_holds()) marks_.drop(recorder, HoldId(id));
   for (const protocol::HoldEntry& entry : inventory.holds()) marks_.put(recorder, entry);
+  recorder.writes_after = loop_.now();
   for (const format::Tombstone& tombstone : inventory.tombstones()) marks_.put(tombstone, false);
   if (!totals_.open()) {
     for (const format::Fact& fact : inventory.facts()) marks_.put(fact);

@@ -314,7 +314,8 @@ os::Task<> LedgerFeed::recognise(std::vector<MarkId> perhaps_purged) {
     if (mark == nullptr || mark->holds.empty() || mark->standing || mark->binning) continue;
     ledger::MarkRow& found = *change.mutable_recognise()->add_marks();
     found.mutable_mark()->set_id(id.bytes());
-    if (const auto age_ms = timed_by_holders_ms(*mark, host_.loop.now())) found.set_age_ms(*age_ms);
+    const Timing timing = timed_by_holders(*mark, {host_.loop.now(), clock()});
+    if (timing.age_ms) found.set_age_ms(*timing.age_ms);
   }
   if (!change.has_recognise()) co_return;
   const ledger::Client::Changed changed = co_await client_.change(change.SerializeAsString());

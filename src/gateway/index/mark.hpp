@@ -25,7 +25,8 @@ struct KnownHold : Replicated {
   StepRange asked;
   std::string shortened;
   uint64_t bytes = 0;
-  bool ended = false;  // It stays in the index until its recorders have dropped it.
+  std::optional<os::Time> made_after;  // With `made`, the bounds of when that was.
+  bool ended = false;                  // It stays in the index until its recorders have dropped it.
   // Its maker may still be looking for recorders, and nobody has been promised it. Or it is new in
   // the ledger, and its holders' reports are on their way.
   bool being_made = false;
@@ -68,6 +69,7 @@ struct Standing {
   uint64_t enrolled_time_ms = 0;
   int64_t enrolled_unix_ms = 0;  // 0 unless it is enrolled.
   std::optional<uint64_t> age_when_enrolled_ms;
+  std::optional<int64_t> saved_after_unix_ms;
   uint32_t snapshot = 0;
 };
 

@@ -8,24 +8,30 @@
 
 namespace tickrec::gateway {
 
-std::optional<uint64_t> timed_by_holders_ms(const Mark& mark, os::Time now) {
+Timing timed_by_holders(const Mark& mark, const Now& now) {
   for (const KnownHold& hold : mark.holds) {
-    if (hold.purpose == format::Hold::WINDOW && !hold.ended && hold.made &&
-        now - *hold.made < kForget)
-      return (now - *hold.made) / 1ms;
+    if (hold.purpose != format::Hold::WINDOW || hold.ended || !hold.made ||
+        now.steady - *hold.made >= kForget)
+      continue;
+    Timing timing{.age_ms = (now.steady - *hold.made) / 1ms};
+    if (hold.made_after)
+      timing.saved_after_unix_ms = now.ledger.unix_ms() - (now.steady - *hold.made_after) / 1ms;
+    return timing;
   }
-  return std::nullopt;
+  return {};
 }
 
 MarkAge age_of(const Mark& mark, const Now& now, int64_t upgraded_unix_ms) {
   const bool is_enrolled = mark.standing && mark.standing->enrolled_unix_ms != 0;
-  const Standing standing =
-      is_enrolled ? *mark.standing
-                  : Standing{.enrolled_time_ms = now.ledger.time_ms(),
-                             .enrolled_unix_ms = now.ledger.unix_ms(),
-                             .age_when_enrolled_ms = timed_by_holders_ms(mark, now.steady)};
+  const Timing timing = is_enrolled ? Timing() : timed_by_holders(mark, now);
+  const Standing standing = is_enrolled
+                                ? *mark.standing
+                                : Standing{.enrolled_time_ms = now.ledger.time_ms(),
+                                           .enrolled_unix_ms = now.ledger.unix_ms(),
+                                           .age_when_enrolled_ms = timing.age_ms,
+                                           .saved_after_unix_ms = timing.saved_after_unix_ms};
   const uint64_t before_ms = standing.age_when_enrolled_ms.value_or(0);
-  MarkAge age{.is_timed = standing.age_when_enrolled_ms.has_value()};
+  MarkAge age;
   age.least_ms = before_ms + std::max(now.ledger.time_ms(), standing.enrolled_time_ms) -
                  standing.enrolled_time_ms;
   const auto since = [&](int64_t unix_ms) {
@@ -40,7 +46,15 @@ MarkAge age_of(const Mark& mark, const Now& now, int64_t upgraded_unix_ms) {
   const int64_t saved_by_unix_ms = standing.enrolled_unix_ms - static_cast<int64_t>(before_ms);
   age.least_by_date_ms = since(saved_by_unix_ms);
   boost::container::small_vector<int64_t, 2> dates{saved_by_unix_ms};
-  if (!age.is_timed) {
+  if (standing.saved_after_unix_ms) {
+    const int64_t after_unix_ms =
+        std::min(std::max<int64_t>(*standing.saved_after_unix_ms, 0), saved_by_unix_ms);
+    age.most_ms = age.least_by_date_ms + (saved_by_unix_ms - after_unix_ms);
+    // Between the bounds, its own date is the best guess.
+    const int64_t unix_ms = std::clamp(mark.info.made_unix_ms(), after_unix_ms, saved_by_unix_ms);
+    age.least_by_date_ms = since(unix_ms);
+    dates = {unix_ms};
+  } else if (!standing.age_when_enrolled_ms) {
     dates = {std::max<int64_t>(mark.info.made_unix_ms(), 0)};
     if (mark.noted_unix_ms > 0) dates.push_back(mark.noted_unix_ms);
   }

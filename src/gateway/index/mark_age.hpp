@@ -20,14 +20,19 @@ struct MarkAge {
   // These two go by calendars, and so count the time for which the cluster was off.
   uint64_t least_by_date_ms = 0;
   uint64_t most_by_date_ms = UINT64_MAX;
-  // A holder timed it from the start, so the date is not that of its maker's calendar.
-  bool is_timed = false;
+  // It is at most this old, whatever its maker's calendar says, and however late its reports were.
+  uint64_t most_ms = UINT64_MAX;
 };
 
 // `upgraded_unix_ms` is as in ledger::TotalsRow.
 MarkAge age_of(const Mark& mark, const Now& now, int64_t upgraded_unix_ms);
 
-// Nothing, if its holders have restarted since, or that was long ago.
-std::optional<uint64_t> timed_by_holders_ms(const Mark& mark, os::Time now);
+// Both are as in ledger::MarkRow. Neither is known if its holders have restarted since the mark
+// was saved, or that was long ago.
+struct Timing {
+  std::optional<uint64_t> age_ms;
+  std::optional<int64_t> saved_after_unix_ms;
+};
+Timing timed_by_holders(const Mark& mark, const Now& now);
 
 }  // namespace tickrec::gateway

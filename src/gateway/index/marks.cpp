@@ -33,6 +33,18 @@ KnownHold known_hold(const format::Hold& record, os::Time now) {
   return hold;
 }
 
+// A report may have waited for any time since it was written, so the age that it gives is the
+// least.
+void note_age(KnownHold& hold, const Recorder& recorder, uint64_t age_ms, os::Time now) {
+  std::ranges::find(hold.copies, &recorder, &Copy::recorder)->made_by = time_before(now, age_ms);
+  if (recorder.writes_after) {
+    hold.made_after =
+        std::max(hold.made_after, std::optional(time_before(*recorder.writes_after, age_ms)));
+  }
+  hold.made = std::max(std::ranges::max(hold.copies, {}, &Copy::made_by).made_by,
+                       hold.made_after.value_or(os::Time::min()));
+}
+
 std::string words_of(const Mark& mark) {
   std::string words;
   const auto add = [&](std::string_view text) { (words += text) += '\n'; };
@@ -177,10 +189,9 @@ void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
     if (!hold->seen_being_made) doubt(mark.id);
     mark_of_hold_[id] = mark.id;
   }
-  if (entry.has_age_ms())
-    hold->made = std::max(hold->made, std::optional(time_before(clock_.now(), entry.age_ms())));
   hold->bytes = std::max(hold->bytes, entry.bytes());
   hold->put({&recorder, recorder.listing, condition_of(entry)}, clock_.now());
+  if (entry.has_age_ms()) note_age(*hold, recorder, entry.age_ms(), clock_.now());
   if (hold->is_window() && !hold->saved && hold->copies.size() >= copies_) {
     Spread spread;
     for (const Copy& copy : hold->copies) {
@@ -235,13 +246,15 @@ void Marks::put_standing(Mark& mark, const ledger::MarkRow& row) {
     describe(mark, row.mark(), row.session());
     mark.is_abridged = true;
   }
-  mark.standing = {row.version(),
-                   row.version_time_ms(),
-                   row.restored_version(),
-                   row.enrolled().time_ms(),
-                   row.enrolled().unix_ms(),
-                   row.has_age_ms() ? std::optional(row.age_ms()) : std::nullopt,
-                   snapshot_};
+  mark.standing = {
+      row.version(),
+      row.version_time_ms(),
+      row.restored_version(),
+      row.enrolled().time_ms(),
+      row.enrolled().unix_ms(),
+      row.has_age_ms() ? std::optional(row.age_ms()) : std::nullopt,
+      row.has_saved_after_unix_ms() ? std::optional(row.saved_after_unix_ms()) : std::nullopt,
+      snapshot_};
   for (KnownHold& hold : mark.holds) {
     const auto is_it = [&](const auto& window) { return window.hold().id() == hold.id.view(); };
     if (std::ranges::none_of(row.windows(), is_it) && std::exchange(hold.enrolled, false))

@@ -130,7 +130,7 @@ class MarkMatcher {
     if (!filter_.sure_of_age()) return true;
     const MarkAge age = age_of(mark, now_, index_.upgraded_unix_ms());
     return age.least_ms >= filter_.older_than_ms() &&
-           (filter_.newer_than_ms() == 0 || age.is_timed);
+           (filter_.newer_than_ms() == 0 || age.most_ms <= filter_.newer_than_ms());
   }
 
  private:

@@ -55,23 +55,23 @@ void warn_of_room(GetStatus::Reply& status, const Index& index) {
   const size_t zones_needed = std::min<size_t>({index.fleet().named_zones(), index.copies(), 2});
   uint64_t held = 0;
   uint64_t share = 0;
-  std::set<std::string_view> machines;
+  protocol::Spread spread;
   std::set<std::string_view> roomy_machines;
   std::set<std::string_view> roomy_zones;
   for (const Recorder* recorder : index.fleet().ring()) {
     held += recorder->usage.held_bytes();
     share += recorder->usage.share_bytes();
-    machines.insert(recorder->info.machine());
+    spread.add(recorder->info);
     if (!recorder->roomy()) continue;
     roomy_machines.insert(recorder->info.machine());
     if (!recorder->info.zone().empty()) roomy_zones.insert(recorder->info.zone());
   }
   const char* const advice = "see 'tickrec marks --usage' and 'tickrec release'";
-  const bool too_few = machines.size() < index.copies() || index.fleet().zones() < zones_needed;
-  if (machines.size() < index.copies()) {
+  const bool too_few = spread.machines() < index.copies() || index.fleet().zones() < zones_needed;
+  if (spread.machines() < index.copies()) {
     status.add_warnings(
         fmt::format("new marks cannot be saved: they need {} machines, and {} can take them",
-                    index.copies(), machines.size()));
+                    index.copies(), spread.machines()));
   } else if (too_few) {
     status.add_warnings(fmt::format(
         "new marks cannot be saved: they need {} zones, and {} can take them; start the other "

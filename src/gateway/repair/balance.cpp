@@ -36,7 +36,8 @@ bool has_spare(const Index& index, const KnownHold& hold) {
 
 // Whether the hold would be spread as well as it is now, with `to` in place of `from`.
 bool can_move(const Index& index, const KnownHold& hold, const Recorder& from, const Recorder& to) {
-  if (has_spare(index, hold) || !index.goal().met_by(hold.standing())) return false;
+  if (has_spare(index, hold) || !protocol::is_spread_enough(index.fleet(), index.goal(), hold))
+    return false;
   Spread others;
   for (const Copy& copy : hold.copies) {
     if (copy.stands() && copy.recorder != &from) others.add(copy.recorder->info);
@@ -53,36 +54,52 @@ class Balancer {
 
   Moves moves;
 
-  // Marks share bytes, so what one frees is taken to be its part of all that the recorder holds.
   // Returns whether its largest window would then fit again.
   bool relieve(const Recorder& crowded) {
-    std::vector<const Mark*> marks = marks_on(crowded);
-    double unshared_bytes = 0;
-    for (const Mark* mark : marks) unshared_bytes += bytes_of(*mark);
-    const double weight = crowded.usage.held_bytes() / std::max(unshared_bytes, 1.0);
     const double wanted_bytes = crowded.usage.largest_window_bytes();
     const double goal_bytes = crowded.nearly_full()
                                   ? percent_of_share(crowded, kRoomyPercent)
                                   : percent_of_share(crowded, kCrowdedPercent) - wanted_bytes;
-    double excess_bytes = crowded.usage.held_bytes() - goal_bytes;
+    const double held_bytes = crowded.usage.held_bytes();
+    const double left_bytes = move(crowded, Shelf::kShare, held_bytes, held_bytes - goal_bytes);
+    return goal_bytes + left_bytes + wanted_bytes <= percent_of_share(crowded, kWindowsPercent);
+  }
+
+  void relieve_bin(const Recorder& recorder) {
+    const protocol::Usage& usage = recorder.usage;
+    move(recorder, Shelf::kBin, static_cast<double>(usage.all_held_bytes()) - usage.held_bytes(),
+         usage.excess_bin_bytes());
+  }
+
+ private:
+  enum class Shelf : uint8_t { kShare, kBin };
+
+  // Marks share bytes, so what one frees is taken to be its part of all that is on the shelf.
+  // Returns what is left of the excess.
+  double move(const Recorder& from, Shelf shelf, double shelf_bytes, double excess_bytes) {
+    std::vector<const Mark*> marks = marks_on(from);
+    std::erase_if(marks,
+                  [&](const Mark* mark) { return mark->is_binned() != (shelf == Shelf::kBin); });
+    double unshared_bytes = 0;
+    for (const Mark* mark : marks) unshared_bytes += bytes_of(*mark);
+    const double weight = shelf_bytes / std::max(unshared_bytes, 1.0);
 
     std::erase_if(marks, [&](const Mark* mark) {
-      const bool leaving = is_leaving(*mark, crowded);
+      const bool leaving = is_leaving(*mark, from);
       if (leaving) excess_bytes -= weight * bytes_of(*mark);
       return leaving;
     });
     for (const Mark* mark : marks) {
       if (excess_bytes <= 0) break;
-      const Recorder* target = is_at_rest(*mark) ? target_for(*mark, crowded) : nullptr;
+      const Recorder* target = is_at_rest(*mark) ? target_for(*mark, from) : nullptr;
       if (target == nullptr) continue;
-      moves[mark->id] = {crowded.id, target->id};
+      moves[mark->id] = {from.id, target->id};
       arriving_bytes_[target] += weight * bytes_of(*mark);
       excess_bytes -= weight * bytes_of(*mark);
     }
-    return goal_bytes + excess_bytes + wanted_bytes <= percent_of_share(crowded, kWindowsPercent);
+    return excess_bytes;
   }
 
- private:
   // Those that share the most are side by side, since a move frees little until they follow.
   std::vector<const Mark*> marks_on(const Recorder& recorder) const {
     std::vector<const Mark*> marks;
@@ -114,8 +131,11 @@ class Balancer {
     for (size_t i = 0; i < roomy_.size(); ++i)
       candidates.push_back(roomy_[(mark.batch() + i) % roomy_.size()]);
     const auto found = std::ranges::find_if(candidates, [&](const Recorder* to) {
+      // A released mark gets only what is left of a share, so that it costs no press a purge.
+      const uint64_t taken_bytes =
+          std::max(to->usage.held_bytes(), mark.is_binned() ? to->usage.all_held_bytes() : 0);
       // A copy that crowded its new recorder would only be moved on again, or back.
-      const double after_bytes = to->usage.held_bytes() + arriving_bytes_[to] + bytes_of(mark);
+      const double after_bytes = taken_bytes + arriving_bytes_[to] + bytes_of(mark);
       const uint64_t wanted_bytes = from.nearly_full() ? 0
                                                        : std::max(from.usage.largest_window_bytes(),
                                                                   to->usage.largest_window_bytes());
@@ -138,9 +158,12 @@ Moves plan_moves(const Index& index, os::Time now, size_t round) {
   // One that is past its share, by repair or a lowered budget, is relieved however many have room.
   // It may be too full to take data, and so not be on the ring.
   const bool few_have_room = needs_balancing(index);
+  const auto is_crowded = [&](const Recorder& recorder) {
+    return few_have_room ? recorder.crowded() : recorder.share_used() > 1;
+  };
   std::vector<const Recorder*> crowded;
   for (const auto& [id, recorder] : index.fleet().all()) {
-    const bool wanted = few_have_room ? recorder.crowded() : recorder.share_used() > 1;
+    const bool wanted = is_crowded(recorder) || recorder.usage.excess_bin_bytes() > 0;
     if (wanted && recorder.up() && !recorder.draining) crowded.push_back(&recorder);
   }
   if (crowded.empty() || std::ranges::none_of(index.fleet().ring(), &Recorder::roomy)) return {};
@@ -148,6 +171,8 @@ Moves plan_moves(const Index& index, os::Time now, size_t round) {
   Balancer balancer(index, now);
   for (size_t i = 0; i < std::min(crowded.size(), kRecordersInRound); ++i) {
     const Recorder& recorder = *crowded[(first + i) % crowded.size()];
+    if (recorder.usage.excess_bin_bytes() > 0) balancer.relieve_bin(recorder);
+    if (!is_crowded(recorder)) continue;
     // Marks are moved for one large window only if that makes it fit.
     if (recorder.nearly_full() || Balancer(balancer).relieve(recorder)) balancer.relieve(recorder);
   }

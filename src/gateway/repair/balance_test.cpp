@@ -90,5 +90,17 @@ TEST_F(BalanceTest, ALargeFleetIsBalancedWhileUnderAFifthOfItHasRoom) {
   EXPECT_EQ(moves_in_all_rounds(), 0);
 }
 
+TEST_F(BalanceTest, AFullThirdZoneStopsNeitherAMoveNorTheDropOfItsSpare) {
+  add_recorders(6, 3);
+  for (const size_t full : {2, 5}) recorders[full].usage.set_held_bytes(890);
+  const format::Hold hold = old_mark({0, 1, 3});
+  recorders[1].usage.set_held_bytes(950);
+  ASSERT_TRUE(moves().contains(mark_of(hold).id));
+  put(hold, {4});
+  pass(kGrace);
+  EXPECT_EQ(plan_repair(index, mark_of(hold), now(), 0).order.value().kind,
+            RepairOrder::Kind::kDropSpares);
+}
+
 }  // namespace
 }  // namespace tickrec::gateway

@@ -114,7 +114,9 @@ os::Task<> Keeper::found() {
   lineage.set_origin(host_.random() | 1U);
   if (client_.keepers().has_lineage())
     lineage.set_attempt(client_.keepers().lineage().attempt() + 1);
-  co_await start_lineage(std::move(lineage), replica_.entry() + 1);
+  // A ledger may have come before it under this key, whose versions must not pass for its own.
+  const uint64_t now_ms = std::max<int64_t>(host_.loop.unix_ms(), 0);
+  co_await start_lineage(std::move(lineage), std::max(replica_.entry() + 1, now_ms));
   log::info("founded the ledger");
 }
 

@@ -147,6 +147,8 @@ os::Task<> Leader::stand() {
 
 os::Task<bool> Leader::settle(const Batch& batch, Recruiter& recruiter) {
   if (!is_in_step()) co_return false;
+  // If they are on old disks, an entry of theirs would rival those that a third has helped choose.
+  if (replica_.head().keepers().thinned()) next_tick_ = host_.loop.now() + kHeartbeat;
   const bool ticks = host_.loop.now() >= next_tick_;
   if (replica_.head().hash() != last_made_) steady_since_ = replica_.entry() + 1;
   const Entry entry = make_entry(batch, recruiter, ticks);
@@ -231,7 +233,9 @@ void Leader::seat_keepers(Head& head, const Table& table, const Batch& batch,
     std::erase_if(seats, is_silent);
   keepers.mutable_seats()->Assign(seats.begin(), seats.end());
   keepers.set_since(head.clock().entry());
-  if (keepers.seats_size() >= fewest_keepers(copies_)) keepers.set_established(true);
+  const bool has_enough = keepers.seats_size() >= fewest_keepers(copies_);
+  if (has_enough) keepers.set_established(true);
+  keepers.set_thinned(!has_enough && (keepers.thinned() || unseated > 0));
 }
 
 os::Task<bool> Leader::choose(const Entry& entry, std::vector<Bytes> given_up) {
@@ -272,9 +276,9 @@ std::string Leader::why_too_few(const Submit& request) const {
   if (keepers.seats_size() >= fewest_keepers(copies_)) return {};
   Change change;
   change.ParseFromString(request.change());
-  if (change.has_join() || change.has_move() ||
-      (keepers.established() && (change.has_set_drain() || !request.has_change())))
-    return {};
+  // Those that a drain has left may all be on old disks, and have since had others join them.
+  const bool is_harmless = request.has_change() ? change.has_set_drain() : !keepers.thinned();
+  if (change.has_join() || change.has_move() || (keepers.established() && is_harmless)) return {};
   return fmt::format("the ledger needs recorders on {} machines, and has {}; start another",
                      fewest_keepers(copies_), keepers.seats_size());
 }

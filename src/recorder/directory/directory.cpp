@@ -200,6 +200,12 @@ os::Task<> Directory::raise_alarm() {
   co_await surveyor_.survey(std::move(subject), kAlarmTime);
 }
 
+os::Task<bool> Directory::hears_half() {
+  Subject nothing = protocol::subject_of(MarkId().hex(), Subject::MARK);
+  const Findings found = co_await surveyor_.survey(std::move(nothing), kAlarmTime);
+  co_return found.answered() >= protocol::silent_in(found, copies_);
+}
+
 void Directory::note_stream(const protocol::Store& request) {
   if (request.repair()) return;
   const SessionId session(request.session().id());

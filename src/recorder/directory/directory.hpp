@@ -46,6 +46,8 @@ class Directory {
   std::optional<os::Address> follower();
   // Tells every recorder that copies may have been lost.
   os::Task<> raise_alarm();
+  // Asks every recorder.
+  os::Task<bool> hears_half();
   os::Time last_alarm() const { return last_alarm_; }
 
   // What the registrars know.

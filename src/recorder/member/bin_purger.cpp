@@ -39,18 +39,26 @@ uint64_t BinPurger::bytes_over(uint64_t level_bytes) const {
   return std::max(store_.holds.all_held_bytes(), level_bytes) - level_bytes;
 }
 
+// Whoever has made the bin smaller has made room, so the other holders of a new mark purge no more.
+void BinPurger::note_freed() {
+  const int64_t binned_bytes = bytes_over(store_.holds.held_bytes());
+  earned_bytes_ -= std::max<int64_t>(std::exchange(binned_bytes_, binned_bytes) - binned_bytes, 0);
+}
+
 void BinPurger::note_new_hold(uint64_t bytes) {
+  note_freed();
   has_new_hold_ = store_.holds.binned() > 0 && bytes_over(store_.most_bytes_with_bin()) > 0;
-  earned_bytes_ = has_new_hold_ ? earned_bytes_ + bytes : 0;
+  earned_bytes_ = has_new_hold_ ? earned_bytes_ + static_cast<int64_t>(bytes) : 0;
 }
 
 std::vector<MarkId> BinPurger::choose_marks() {
+  note_freed();
   if (const std::optional<uint64_t> wanted = std::exchange(wanted_held_bytes_, {}))
     return store_.holds.oldest_in_bin(bytes_over(*wanted), UINT64_MAX, kMostMarks);
-  if (!std::exchange(has_new_hold_, false)) return {};
+  if (!std::exchange(has_new_hold_, false) || earned_bytes_ <= 0) return {};
   // A quarter more, since marks are seldom of just one size.
   return store_.holds.oldest_in_bin(
-      std::min(earned_bytes_, bytes_over(store_.most_bytes_with_bin())),
+      std::min<uint64_t>(earned_bytes_, bytes_over(store_.most_bytes_with_bin())),
       earned_bytes_ + earned_bytes_ / 4, kMostMarks);
 }
 
@@ -60,14 +68,11 @@ os::Task<> BinPurger::run() {
     ++rounds_begun_;
     has_failed_ = has_failed_ && bytes_over(store_.most_bytes_with_bin()) > 0;
     if (const std::vector<MarkId> marks = choose_marks(); !marks.empty()) {
-      const uint64_t binned_before = bytes_over(store_.holds.held_bytes());
       const os::Outcome<> purged = co_await os::attempt(purge(marks));
       if (!purged && !has_failed_)
         log::warning("the bin is full, and cannot be purged", "why", purged.error().what());
       has_failed_ = !purged;
       has_new_hold_ = has_new_hold_ || has_failed_;
-      const uint64_t binned_now = std::min(binned_before, bytes_over(store_.holds.held_bytes()));
-      earned_bytes_ -= std::min(earned_bytes_, binned_before - binned_now);
     }
     ++rounds_ended_;
     ended_.notify();

@@ -19,6 +19,7 @@ class BinPurger {
  private:
   os::Task<> await_purge(uint64_t bytes);
   os::Task<> run();
+  void note_freed();
   void note_new_hold(uint64_t bytes);
   uint64_t bytes_over(uint64_t level_bytes) const;
   std::vector<MarkId> choose_marks();
@@ -30,7 +31,8 @@ class BinPurger {
   LedgerWatch& watch_;
   // That all holds may take, if those that are waiting are to fit.
   std::optional<uint64_t> wanted_held_bytes_;
-  uint64_t earned_bytes_ = 0;  // That new holds have added to a full bin, with no purge as yet.
+  int64_t earned_bytes_ = 0;  // What new holds have added beside a full bin, less what has left it.
+  int64_t binned_bytes_ = 0;  // When that was last worked out.
   bool has_new_hold_ = false;
   uint64_t rounds_begun_ = 0;
   uint64_t rounds_ended_ = 0;

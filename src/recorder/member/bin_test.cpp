@@ -190,5 +190,20 @@ TEST_F(Bin, ALoweredBudgetOrAFilledDiskPurgesNothing) {
   for (const Keep& request : held) EXPECT_FALSE(is_purged(request));
 }
 
+TEST_F(Bin, APressOnAShrunkenDiskPurgesOnlyAboutItsOwnSize) {
+  mark_share = 1;
+  start(4);
+  Machine& machine = non_keeper();
+  fill_share(machine);
+  for (const Keep& request : held) release(request);
+  machine.options.budget_bytes = machine.usage().all_held_bytes() * 10 / 9;
+  machine.restart();
+  universe.run_for(10s);
+  ASSERT_GT(machine.usage().excess_bin_bytes(), kMarkBytes);
+  for (int i = 0; i < 3; ++i) held_on(machine, kMarkBytes / 4);
+  universe.run_for(5s);
+  EXPECT_EQ(std::ranges::count_if(held, std::bind_front(&Bin::is_purged, this)), 1);
+}
+
 }  // namespace
 }  // namespace tickrec::recorder::testing

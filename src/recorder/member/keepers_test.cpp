@@ -220,8 +220,7 @@ TEST_F(Keepers, AnOperatorCanGiveUpOneOfThreeButNotTwo) {
   expect_all_rows();
 }
 
-// An open bug: journal/bugs/two-keepers-both-go-back.md.
-TEST_F(Keepers, DISABLED_TwoThatGoBackToWhenADrainLeftThemAloneConfirmNothing) {
+TEST_F(Keepers, TwoThatGoBackToWhenADrainLeftThemAloneConfirmNothing) {
   start(4);
   ASSERT_TRUE(write_row());
   Machine& spare = non_keeper();
@@ -242,6 +241,10 @@ TEST_F(Keepers, DISABLED_TwoThatGoBackToWhenADrainLeftThemAloneConfirmNothing) {
   }
   universe.run_for(10s);
   EXPECT_FALSE(is_confirmed());
+  universe.run_for(1min);
+  spare.start();
+  universe.run_for(20s);
+  expect_all_rows();
 }
 
 TEST_F(Keepers, TwoLedgersThatWereFoundedApartBecomeOneWithTheRowsOfBoth) {

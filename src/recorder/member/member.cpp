@@ -1,6 +1,7 @@
 #include "recorder/member/member.hpp"
 
 #include "base/log.hpp"
+#include "ledger/change_form.hpp"
 #include "ledger/reads.hpp"
 #include "ledger/recovery.hpp"
 #include "ledger/row_value.hpp"
@@ -84,6 +85,32 @@ void Member::start() {
   if (is_catching_up_) tasks_.spawn(catch_up());
   tasks_.spawn(keep_looking());
   tasks_.spawn(keep_joined());
+  tasks_.spawn(end_set_up());
+}
+
+// Rule 30: the first mark ends the set-up. A gateway sees to that sooner, if there is one.
+os::Task<> Member::end_set_up() {
+  constexpr os::Duration kPeriod = std::chrono::milliseconds(250);
+  constexpr os::Duration kTimeToReport = std::chrono::seconds(2);
+  constexpr os::Duration kGatewaysTurn = std::chrono::seconds(8);
+  while (store_.holds.size() == 0) co_await os::sleep(host_.loop, kPeriod);
+  for (;;) {
+    has_heard_gateway_ = false;
+    co_await os::sleep(host_.loop, kTimeToReport);
+    if (has_heard_gateway_) co_await os::sleep(host_.loop, kGatewaysTurn);
+    if (client_.keepers().in_use()) co_return;
+    if (standing_.is_fenced() || !client_.keepers().established()) continue;
+    std::set<os::Address> servers;
+    for (const auto& some : {with_seeds(others_.all()), others_.gateways()})
+      servers.insert(some.begin(), some.end());
+    if (servers.size() > ledger::kMostInChange) co_return;
+    ledger::Change change;
+    change.mutable_admit()->mutable_addresses()->Add(servers.begin(), servers.end());
+    change.mutable_admit()->set_ends_set_up(true);
+    change.mutable_admit()->set_by_recorder(true);
+    const auto ended = co_await os::attempt(client_.change(change.SerializeAsString()));
+    if (ended) co_return;
+  }
 }
 
 // A large ledger takes seconds to read, for which no press or re-run waits (rule 24).

@@ -55,6 +55,7 @@ class Member {
                                                protocol::ReadLedger request);
   os::Task<protocol::GetStanding::Reply> answer(protocol::Caller, protocol::GetStanding request);
   os::Task<protocol::CatchUp::Reply> answer(protocol::Caller caller, protocol::CatchUp request);
+  void note_gateway() { has_heard_gateway_ = true; }
 
  private:
   std::vector<os::Address> with_seeds(std::vector<os::Address> addresses) const;
@@ -68,6 +69,7 @@ class Member {
   os::Task<> keep_looking();
   os::Task<> check_for_rollback();
   os::Task<> keep_joined();
+  os::Task<> end_set_up();
   os::Task<> join();
   os::Task<> propose(ledger::Change change);
   bool has_unrecorded_moves() const;
@@ -88,6 +90,7 @@ class Member {
   std::vector<protocol::RecorderInfo> moves_;  // That an operator has last confirmed.
   os::Time moves_awaited_until_ = os::Time::min();
   bool may_have_missed_news_ = false;  // It was a member before it started.
+  bool has_heard_gateway_ = false;     // Since end_set_up() last looked.
   bool is_catching_up_ = false;
   os::Signal caught_up_{host_.loop};
   os::Time leader_heard_ = os::Time::min();

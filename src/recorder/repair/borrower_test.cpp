@@ -49,5 +49,18 @@ TEST_F(Borrowing, TheRoomCanSendWhatTheOthersLackOrWhenNoGatewayAnswers) {
   }
 }
 
+TEST_F(Borrowing, ANewMarksHolderGetsTheStartThatTheRoomLeftElsewhere) {
+  const std::vector<Piece> middle = play(room, 30);
+  store(add_machine(), room, middle);
+  const std::vector<Piece> window = play(room, 10);
+  store(newcomer, room, window);
+  Keep mark = keep_of(room, window);
+  mark.mutable_hold()->mutable_mark()->set_step(room.next_step - 1);
+  ASSERT_EQ(keep(newcomer, mark), Keep::Reply::HELD);
+  universe.run_for(20s);
+  EXPECT_TRUE(serves(newcomer, pieces));
+  EXPECT_TRUE(serves(newcomer, middle));
+}
+
 }  // namespace
 }  // namespace tickrec::recorder::testing

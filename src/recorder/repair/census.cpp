@@ -45,10 +45,6 @@ os::Task<> Census::take(const recorder::Holds& here, const Count& count_here,
       unsettled[copy->session][copy->mark].push_back(std::move(hold));
     }
   }
-  if (2 * silent() > asked.size() + 1) {
-    unsettled.clear();
-    sightings.clear();
-  }
 }
 
 os::Task<> Census::ask_others(const WhichHolds& question, Counted& counted) {

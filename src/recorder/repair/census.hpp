@@ -34,8 +34,7 @@ class Census {
   Census(os::Host& host, std::set<os::Address> others, unsigned copies)
       : began(host.loop.now()), asked(std::move(others)), host_(host), copies_(copies) {}
 
-  // Asks the others, and brings `sightings` up to date. It finds nothing if under half answer: a
-  // few that are cut off together would copy all that they have to each other.
+  // Asks the others, and brings `sightings` up to date.
   os::Task<> take(const recorder::Holds& here, const Count& count_here, Sightings& sightings);
 
   Wish wish_for(const SessionId& session) const;
@@ -46,6 +45,7 @@ class Census {
   const Recorder* self() const { return self_; }
   const std::vector<const Recorder*>& ring() const { return ring_; }
   size_t silent() const { return silent_.size(); }
+  bool has_heard_half() const { return 2 * silent() <= asked.size() + 1; }
   bool all_running_since(os::Time time) const;
 
   const os::Time began;

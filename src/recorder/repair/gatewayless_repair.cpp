@@ -97,6 +97,15 @@ os::Task<> GatewaylessRepair::count_and_repair() {
   others.insert(partners_.begin(), partners_.end());
   Census census(host_, std::move(others), copies_);
   co_await census.take(store_.holds, count_here_, sightings_);
+  if (census.unsettled.empty()) co_return;
+  // A few that are cut off together would copy all that they have to each other. In a large fleet,
+  // those that were asked are too few to tell that by.
+  bool hears_half = census.has_heard_half();
+  if (!hears_half && !directory_.links_all()) hears_half = co_await directory_.hears_half();
+  if (!hears_half) {
+    sightings_.clear();
+    co_return;
+  }
   os::Group<SessionId> repairs(host_.loop);
   for (const auto& [session, marks] : census.unsettled) {
     if (repairs.pending() == kSessionsAtOnce) co_await repairs.next();

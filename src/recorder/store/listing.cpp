@@ -181,6 +181,8 @@ protocol::Usage describe_usage(const Store& store) {
   usage.set_held_bytes(store.holds.held_bytes());
   usage.set_largest_window_bytes(store.largest_window_bytes());
   usage.set_overfull(store.is_overfull());
+  usage.set_all_held_bytes(store.holds.all_held_bytes());
+  usage.set_excess_bin_bytes(store.excess_bin_bytes());
   usage.set_tight(store.reclaimer.is_tight());
   if (const SyncTimer& syncs = store.volume.health().syncs(); syncs.is_slow())
     *usage.mutable_disk() = syncs.speed();

@@ -15,6 +15,7 @@ struct RecorderOptions {
   // The address to give to others, from the one that was bound. The default is the same.
   std::function<os::Address(const os::Address&)> advertise;
   std::string machine;
+  std::string kernel;  // As in RecorderInfo.
   std::string zone;
   std::vector<os::Address> gateways;  // Any one will do: each names the others.
   std::vector<os::Address> seeds;     // Other recorders, to be met even if no gateway answers.

@@ -89,9 +89,10 @@ os::Task<> Store::open() {
   tasks_.spawn(archive_tombstones());
 }
 
-os::Task<std::set<ObjectId>> Store::store(protocol::Store request) {
-  if (request.repair() && would_be_evicted_first(request)) co_return std::set<ObjectId>();
-  if (!request.repair()) pass_over_bases_without_room(request);
+os::Task<Store::Stored> Store::store(protocol::Store request) {
+  Stored stored;
+  if (request.repair() && would_be_evicted_first(request)) co_return stored;
+  if (!request.repair()) stored.passed_over = pass_over_bases_without_room(request);
   const std::vector<format::Object> offered = take_objects(*request.mutable_objects());
   const uint64_t bytes =
       objects.cost(offered) + (request.pieces().empty() ? 0 : request.ByteSizeLong());
@@ -102,15 +103,16 @@ os::Task<std::set<ObjectId>> Store::store(protocol::Store request) {
     if (request.ended()) history.end(SessionId(request.session().id()));
     throw Error(room.error());
   }
-  const std::set<ObjectId> missing = history.store(request, offered);
+  stored.missing = history.store(request, offered);
   streamed_bytes_ += bytes;
   if (bytes >= kBulkBytes && streamed_bytes_ - synced_bytes_ > kMostUnsyncedBytes)
     co_await os::attempt(sync_streamed(offered));
-  co_return missing;
+  co_return stored;
 }
 
 // The log cannot be made again, and a base can, so no base may be why a stream is refused.
-void Store::pass_over_bases_without_room(protocol::Store& request) {
+std::vector<Step> Store::pass_over_bases_without_room(protocol::Store& request) {
+  std::vector<Step> out_of_reach;
   const SessionId id(request.session().id());
   const auto is_passed_over = [&](const format::Piece& piece) {
     if (piece.kind() != format::Piece::BASE || objects.has_all(piece)) return false;
@@ -118,10 +120,12 @@ void Store::pass_over_bases_without_room(protocol::Store& request) {
     const bool is_first = session == nullptr || !session->leads_to(Step(piece.steps().first()));
     if (reclaimer.admit_base(objects.missing_bytes(piece), is_first)) return false;
     history.abandon(id, piece);
+    if (is_first) out_of_reach.emplace_back(piece.steps().first());
     return true;
   };
   auto& pieces = *request.mutable_pieces();
   pieces.erase(std::remove_if(pieces.begin(), pieces.end(), is_passed_over), pieces.end());
+  return out_of_reach;
 }
 
 // A copy keeps its age, so on a full disk it may be the very history that must make room for it.
@@ -150,6 +154,7 @@ os::Task<> Store::sync_streamed(std::span<const format::Object> latest) {
 }
 
 os::Task<Keep::Reply> Store::keep(Keep request) {
+  note_room();
   Attempt attempt;
   attempt.objects = take_objects(*request.mutable_objects());
   attempt.payload = request.hold().SerializeAsString();
@@ -199,6 +204,19 @@ uint64_t Store::share_bytes() const {
 uint64_t Store::room_for_holds_bytes() const {
   const uint64_t most_bytes = volume.capacity().repair_share();
   return most_bytes - std::min(keeper_bytes, most_bytes - share_bytes());
+}
+
+// Room that shrinks leaves holds what they had, or the next press would have all the excess purged.
+void Store::note_room() {
+  const uint64_t room_bytes = room_for_holds_bytes();
+  const bool has_shrunk = room_bytes < std::exchange(last_room_bytes_, room_bytes);
+  if (has_shrunk || holds.all_held_bytes() <= room_bytes)
+    tolerated_bytes_ = holds.all_held_bytes() > room_bytes ? holds.all_held_bytes() : 0;
+}
+
+uint64_t Store::excess_bin_bytes() const {
+  const uint64_t fitting_bytes = std::max(room_for_holds_bytes(), holds.held_bytes());
+  return holds.binned() == 0 ? 0 : std::max(holds.all_held_bytes(), fitting_bytes) - fitting_bytes;
 }
 
 uint64_t Store::most_bytes_with_bin() const {
@@ -298,7 +316,8 @@ std::optional<Store::Progress> Store::admit(Copy& copy, Attempt& attempt) {
   if (!fits) return refuse_or_purge(copy, attempt, 0);
   const uint64_t for_presses =
       attempt.may_prove_spare ? share_bytes() / 100 * (100 - protocol::kRoomyPercent) : 0;
-  const uint64_t most_bytes = room_for_holds_bytes() - for_presses;
+  const uint64_t most_bytes =
+      std::max(room_for_holds_bytes() - for_presses, attempt.repair ? 0 : tolerated_bytes_);
   if (holds.all_held_bytes() <= most_bytes) return std::nullopt;
   return refuse_or_purge(copy, attempt, holds.all_held_bytes() - most_bytes);
 }

@@ -23,8 +23,12 @@ class Store {
   // Reads the folder. Call it once, first. If it throws, start again with a new Store.
   os::Task<> open();
 
-  // Returns the objects that are missing. A repair that is not worth taking lacks none.
-  os::Task<std::set<ObjectId>> store(protocol::Store request);
+  // As in Store.Reply. A repair that is not worth taking lacks nothing.
+  struct Stored {
+    std::set<ObjectId> missing;
+    std::vector<Step> passed_over;
+  };
+  os::Task<Stored> store(protocol::Store request);
   os::Task<protocol::Keep::Reply> keep(protocol::Keep request);
   // As in Keep.Reply. Only gateways order copies, so none is on its way while they are all down.
   bool is_settling(bool gateways_are_down) const;
@@ -43,6 +47,8 @@ class Store {
   // Once all holds take more, each new mark pushes the oldest out of the bin. The bin has its own
   // part of the budget, and whatever marks leave of their share.
   uint64_t most_bytes_with_bin() const;
+  // As in Usage.
+  uint64_t excess_bin_bytes() const;
   // Rule 28: only a hold that comes from its maker calls these two. They may be unset.
   // Tries to have marks purged that take this many bytes, for a hold that waits. It does not throw.
   std::function<os::Task<>(uint64_t bytes)> purge_from_bin;
@@ -69,13 +75,14 @@ class Store {
 
   // Either the answer, or what must be waited for before there can be one.
   using Progress = std::variant<protocol::Keep::Reply::Answer, os::Task<>>;
-  void pass_over_bases_without_room(protocol::Store& request);
+  std::vector<Step> pass_over_bases_without_room(protocol::Store& request);
   bool would_be_evicted_first(const protocol::Store& request) const;
   os::Task<> sync_streamed(std::span<const format::Object> latest);
   Progress advance(Attempt& attempt);
   os::Task<> seek_room(Attempt& attempt, uint64_t bytes);
   os::Task<> consult_archive(Attempt& attempt);
   uint64_t room_for_holds_bytes() const;
+  void note_room();
   uint64_t most_held_bytes(const protocol::Keep& request) const;
   // Nothing, if the copy fits.
   std::optional<Progress> admit(Copy& copy, Attempt& attempt);
@@ -89,6 +96,8 @@ class Store {
   double mark_share_;
   RecentPeak largest_window_;
   uint64_t most_admitted_bytes_ = 0;  // The most that has been held, at boot or within the share.
+  uint64_t last_room_bytes_ = UINT64_MAX;
+  uint64_t tolerated_bytes_ = 0;  // What all holds took when their room fell below that.
   os::Time settled_at_;
   os::Time new_until_ = os::Time::min();  // If it started empty.
   uint64_t streamed_bytes_ = 0;

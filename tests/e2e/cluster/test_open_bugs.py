@@ -6,8 +6,6 @@ from harness import BIN, run
 
 @pytest.mark.xfail(strict=True, reason="docs/known-issues.md describes it")
 @pytest.mark.parametrize("program, test", [
-    ("gateway_test", "Fencing.DISABLED_TheFirstMarkEndsASetUpThoughNoGatewayRuns"),
-    ("recorder_test", "Keepers.DISABLED_TwoThatGoBackToWhenADrainLeftThemAloneConfirmNothing"),
     ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
 ])
