@@ -7,6 +7,7 @@
 #include "cli/target.hpp"
 #include "rerun/backup/back_up.hpp"
 #include "rerun/backup/restore.hpp"
+#include "rerun/backup/revocations.hpp"
 
 namespace tickrec::cli {
 namespace {
@@ -91,7 +92,7 @@ struct Backup {
     context.ask(protocol::GetVersion());  // No folder is made for a cluster that is not there.
     BackupFolder folder(path, BackupFolder::Use::kWrite);
     const uint64_t damaged = folder.objects().check();
-    const auto [chosen, is_confirmed] = choose(context, choice, folder);
+    const auto [chosen, is_list_confirmed] = choose(context, choice, folder);
     const std::vector<MarkId> marks(chosen.begin(), chosen.end());
     rerun::BackupCounts counts;
     uint64_t released = 0;
@@ -106,6 +107,9 @@ struct Backup {
       back_up(marks, folder, jobs, counts);
     }
     released += set_released_aside(context, folder);
+    const bool is_confirmed = back_up_revocations(cluster_of(context), folder,
+                                                  context.settings().credentials.authority) &&
+                              is_list_confirmed;
     find_incomplete_marks(folder, Shelf::kMarks, jobs);
     if (prunes && is_confirmed && jobs.problems.empty()) pruned += prune(folder, jobs);
     find_incomplete_marks(folder, Shelf::kReleased, jobs);
@@ -165,6 +169,13 @@ struct Recover {
     BackupFolder folder(path, BackupFolder::Use::kRead);
     const std::vector<MarkId> marks = chosen_of(folder.marks());
     context.ask(protocol::GetVersion());  // Or each mark would wait for gateways that are down.
+    // First, so that no revoked token can reach a mark.
+    try {
+      restore_revocations(cluster_of(context), folder, context.settings().credentials.authority);
+    } catch (const Error& error) {
+      fail(error.cause(), "no mark was recovered, since the backup's revocations were not: {}",
+           error.what());
+    }
     const rerun::RestoreCounts counts = restore(marks, folder, jobs);
     return report(
         context,

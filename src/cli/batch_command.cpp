@@ -1,14 +1,12 @@
-#include <fmt/ranges.h>
-
 #include <mutex>
 
 #include "base/files.hpp"
-#include "base/limits.hpp"
 #include "base/text.hpp"
 #include "cli/suite.hpp"
 #include "cli/target.hpp"
 #include "format/archive.hpp"
 #include "rerun/checks/kept_check.hpp"
+#include "rerun/remote/workers.hpp"
 #include "rerun/trial/junit.hpp"
 #include "schedule/roster.hpp"
 #include "schedule/scheduler.hpp"
@@ -23,6 +21,7 @@ using enum Case::Outcome;
 constexpr auto kWorkerTimeout = std::chrono::minutes(15);
 // If so many are out of reach, the case is run here.
 constexpr size_t kWorkersForACase = 8;
+constexpr unsigned kJobsForACase = 4;  // Of a proof, on a worker.
 
 // With none, a lane runs its cases here.
 using LaneWorkers = std::vector<protocol::WorkerLoad>;
@@ -31,21 +30,29 @@ using LaneWorkers = std::vector<protocol::WorkerLoad>;
 class Lane {
  public:
   Lane(const rerun::Trial& trial, std::optional<uint64_t> from, const LaneWorkers& workers,
-       SuiteReader& reader)
-      : trial_(trial), from_(from), workers_(workers), reader_(reader) {}
+       const std::string& token, SuiteReader& reader)
+      : trial_(trial), from_(from), workers_(workers), token_(token), reader_(reader) {}
 
   Case run(const SuiteEntry& entry) {
     const auto began = std::chrono::steady_clock::now();
     Case one{entry.name};
     try {
       std::unique_ptr<rerun::Recording> recording = reader_.open(entry);
-      const std::optional<rerun::CheckSource> check = choose_test(entry, *recording, one);
+      rerun::Trial trial = trial_;
+      trial.check = choose_test(entry, *recording, one);
+      trial.steps = recording->steps({.from = from_});
       std::optional<Json> report;
-      if (!workers_.empty() && !names_a_file(one.name)) {
-        report = ask_worker(one.name, check);
-        if (!report) recording = reader_.open(entry);  // Its copies may have moved meanwhile.
+      if (auto* mark = dynamic_cast<rerun::ClusterRecording*>(recording.get());
+          mark != nullptr && !workers_.empty()) {
+        try {
+          report = ask_worker(*mark, trial);
+        } catch (const Error& error) {
+          if (!schedule::is_workers_own(error)) throw;
+          announce(fmt::format("{} is run here, since {}.", one.name, printable(error.what())));
+          recording = reader_.open(entry);  // Its copies may have moved meanwhile.
+        }
       }
-      one.judge(report ? std::move(*report) : run_here(*recording, check));
+      one.judge(report ? std::move(*report) : rerun::full_report(*recording, trial));
     } catch (const std::exception& error) {
       one.summary = printable(error.what());
     }
@@ -65,46 +72,31 @@ class Lane {
     return check;
   }
 
-  Json run_here(rerun::Recording& recording, const std::optional<rerun::CheckSource>& check) {
-    rerun::Trial trial = trial_;
-    trial.check = check;
-    trial.steps = recording.steps({.from = from_});
-    return rerun::full_report(recording, trial);
-  }
-
-  // Nothing if the workers are down or busy, or of a version whose verdicts were less strict.
-  std::optional<Json> ask_worker(const std::string& mark,
-                                 const std::optional<rerun::CheckSource>& check) {
+  Json ask_worker(const rerun::ClusterRecording& recording, const rerun::Trial& trial) {
     os::RealHost& real = reader_.cluster().real;
-    protocol::Query query;
-    query.set_mark(mark);
-    query.set_view("report");
+    rerun::TrialRequest request = rerun::request_for(recording, trial);
+    request.set_is_a_case(true);
+    request.set_jobs(kJobsForACase);
+    protocol::Query query = rerun::query_for(request, trial, token_);
     query.set_urgency(protocol::Query::BATCH);
-    if (check) (*query.mutable_params())["check"] = check->lua;
-    if (from_) (*query.mutable_params())["from"] = std::to_string(*from_);
-    const std::string ignored = fmt::to_string(fmt::join(trial_.ignored_paths, ","));
-    if (rerun::split_paths(ignored) != trial_.ignored_paths) return std::nullopt;
-    (*query.mutable_params())["ignore"] = ignored;
-    (*query.mutable_params())["afresh"] = fmt::format("{:d}", trial_.player.afresh);
-    if (!trial_.prove) query.mutable_params()->insert({"quick", "1"});
-    if (trial_.patched) query.set_body(*trial_.patched);
-    limits::check_bytes("a build for a worker", query.ByteSizeLong(), limits::kMessageBytes);
     const auto some_workers = [&] {
       return schedule::most_promising(workers_, kWorkersForACase, real.host().random);
     };
     const schedule::WorkerChoice choice{
         .workers = some_workers, .timeout = kWorkerTimeout, .waits = false};
     schedule::Scheduler scheduler(real.host());
-    auto answer = real.run(os::attempt(scheduler.ask(query, choice)));
-    if (!answer && answer.error().cause() == Cause::kUnavailable) return std::nullopt;
-    Json report = Json::parse(answer->reply.body());
-    if (report.value("rules", 0) < rerun::kVerdictRules) return std::nullopt;
+    const auto answer = real.run(scheduler.ask(query, choice));
+    Json report =
+        Json::parse(format::parse<rerun::TrialResult>(answer.reply.body(), "an answer").json());
+    if (report.value("rules", 0) < rerun::kVerdictRules)
+      fail(Cause::kUnavailable, "the worker is of an earlier release");
     return report;
   }
 
   const rerun::Trial& trial_;
   const std::optional<uint64_t> from_;
   const LaneWorkers& workers_;
+  const std::string& token_;
   SuiteReader& reader_;
 };
 
@@ -176,8 +168,9 @@ struct Batch {
       return !unprinted;
     };
     const LaneWorkers workers = find_workers(context);
+    const std::string token = workers.empty() ? "" : context.settings().credentials.token;
     for_each_entry(context, entries, lane_count(workers), [&](SuiteReader& reader, size_t place) {
-      cases[place] = Lane(trial, from, workers, reader).run(entries[place]);
+      cases[place] = Lane(trial, from, workers, token, reader).run(entries[place]);
       return print(cases[place]) || !junit.empty();
     });
     return unprinted;
@@ -187,6 +180,10 @@ struct Batch {
     context.exit_on_error = Exit::kSkip;  // `git bisect run` would blame the commit for any other.
     if (format::is_archive(junit))
       fail(Cause::kRefused, "--junit would replace the recording {}", printable(junit));
+    // Whatever ends this run early, an earlier run's passes must not stand for it.
+    if (std::filesystem::is_regular_file(junit))
+      write_file(junit,
+                 rerun::to_junit({Case{.name = "batch", .summary = "The batch did not finish."}}));
     rerun::Trial trial{.ignored_paths = ignored_paths,
                        .prove = !quick,
                        .first_step_is_chosen = from.has_value(),

@@ -42,9 +42,16 @@ Json with_reasons(const std::map<MarkId, std::string>& marks) {
 
 // A duplicate's own original takes its place, so that no two marks are duplicates of each other.
 std::string original_named(Context& context, const std::string& typed) {
-  const MarkSummary named = describe_mark(cluster_of(context), typed);
-  const std::string original = protocol::value_of(named.facts(), protocol::kDuplicateOfKey);
-  return original.empty() ? to_hex(named.mark().id()) : original;
+  std::set<std::string> seen;
+  for (std::string id = typed;;) {
+    const MarkSummary mark = describe_mark(cluster_of(context), id);
+    id = protocol::value_of(mark.facts(), protocol::kDuplicateOfKey);
+    if (id.empty() || !seen.insert(id).second) return to_hex(mark.mark().id());
+    // A link may lead to a mark that was purged, or never recovered.
+    protocol::MarkFilter filter;
+    filter.set_mark(id);
+    if (search_marks(context, filter).marks().empty()) return id;
+  }
 }
 
 struct Edit {

@@ -53,6 +53,26 @@ ReleaseMarks::Reply weigh(Context& context, Names marks) {
   return context.ask(request);
 }
 
+// Whether a mark in the bin would have one of the filter's states, if it were restored.
+bool would_be_among(const protocol::MarkSummary& mark, const protocol::MarkFilter& filter,
+                    unsigned copies, unsigned silent_recorders) {
+  using protocol::MarkSummary;
+  const auto is_asked = [&](protocol::MarkSummary::State state) {
+    return std::ranges::count(filter.states(), state) > 0;
+  };
+  if (filter.states().empty() || is_asked(MarkSummary::RELEASED)) return true;
+  if (!mark.holders().empty())
+    return is_asked(std::cmp_less(mark.holders_size(), copies) ? MarkSummary::SHORT
+                                                               : MarkSummary::HELD);
+  if (silent_recorders > 0 && is_asked(MarkSummary::LOST) != is_asked(MarkSummary::UNREACHABLE)) {
+    fail(Cause::kUnavailable,
+         "nothing was changed: while recorders are silent, a released mark such as {} may be lost "
+         "or only unreachable; give both states, or marks' ids",
+         to_hex(mark.mark().id()));
+  }
+  return is_asked(MarkSummary::LOST);
+}
+
 struct Release {
   std::vector<std::string> named;
   MarkChoice choice;
@@ -86,6 +106,10 @@ struct Release {
     std::vector<std::string> marks = named;
     for (const protocol::MarkSummary& summary : found.marks()) {
       const bool is_binned = summary.restorable_until_unix_ms() != 0;
+      if (undo && is_binned &&
+          !would_be_among(summary, choice.filter(), context.settings().copies,
+                          found.silent_recorders()))
+        continue;
       const bool was_just_purged = summary.has_release() && !summary.mark().session().empty();
       if (is_binned ? undo || now : undo ? was_just_purged : !summary.has_release())
         marks.push_back(to_hex(summary.mark().id()));

@@ -39,6 +39,7 @@ protocol::SearchSessions::Reply SessionChoice::read_newest(Context& context, uin
 }
 
 bool SessionChoice::wants(const format::SessionInfo& info) const {
+  if (info.rebased() && session.empty()) return false;  // It only repeats a room's steps.
   std::string build_id = build;
   for (char& digit : build_id) digit = static_cast<char>(std::tolower(digit));
   return (game.empty() || info.game() == game) && (room.empty() || info.room() == room) &&

@@ -11,6 +11,7 @@ struct ShownTarget : Target {
 
   void declare_build(Arguments& arguments) {
     arguments.optional("--build", build, "A patched library to play, from the window's start");
+    arguments.flag("--afresh", afresh, "Let that build's new globals and files start with no past");
   }
 
   // It can play any of `steps`.

@@ -18,9 +18,10 @@ struct Token {
 
   void declare(Arguments& arguments) {
     arguments.required("NAME", name, "Whose it is; shown beside their edits and releases");
-    arguments.optional("--role", role, "room, engineer, operator or server (default: engineer)");
+    arguments.optional("--role", role,
+                       "room, engineer, operator, server or monitor (default: engineer)");
     arguments.optional("--expires", life,
-                       "How long it lasts (default: 90d; 730d for a server or a room)");
+                       "How long it lasts (default: 90d; 730d for any but a person)");
     arguments.optional("--dir", folder, "The folder of 'tickrec init' or 'tickrec up'");
   }
 

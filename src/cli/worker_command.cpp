@@ -2,6 +2,7 @@
 #include "base/priority.hpp"
 #include "base/process.hpp"
 #include "cli/target.hpp"
+#include "rerun/remote/trial_request.hpp"
 #include "worker/worker.hpp"
 
 namespace tickrec::cli {
@@ -15,6 +16,7 @@ struct Worker {
   }
 
   Exit run(Context& context) const {
+    rerun::take_callers_environment({});  // The API's callers have none.
     give_way_to_steps(kNicenessOfSpareTime);
     allow_many_files();
     const worker::Worker worker(context.real(), context.settings(), job_count(jobs));

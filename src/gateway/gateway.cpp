@@ -262,6 +262,12 @@ os::Task<GetVersion::Reply> Gateway::ask(Caller caller, GetVersion request) {
   } else {
     *reply.mutable_as_of() = co_await admit_reader(caller, "read the ledger");
   }
+  if (request.with_revocations()) {
+    protocol::Revocations& revoked = *reply.mutable_revocations();
+    revoked.mutable_tokens()->Add(index_.revoked_tokens().begin(), index_.revoked_tokens().end());
+    revoked.mutable_certificates()->Add(index_.revoked_certificates().begin(),
+                                        index_.revoked_certificates().end());
+  }
   co_return reply;
 }
 

@@ -80,6 +80,9 @@ class Gateway {
   os::Task<> admit(const protocol::Caller& caller, protocol::Roles roles, std::string_view action,
                    unsigned cost = 1);
 
+  // Throws kDenied if its token has ended since it was admitted.
+  void require_good(const protocol::Caller& caller) const { gatekeeper_.require_good(caller); }
+
   // What GetStatus says, at once, even if the gateway has not caught up.
   protocol::GetStatus::Reply status() const;
   size_t diverged_marks() const { return workers_.diverged_marks(); }

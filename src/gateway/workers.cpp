@@ -12,6 +12,7 @@ namespace {
 constexpr auto kProofTime = 2min;
 // A person's re-run of a new mark must not share its holders' time with the mark's verification.
 constexpr auto kPeoplesHeadStart = 10s;
+constexpr size_t kMostTried = 3;  // Workers in a row: the mark itself may be the trouble.
 constexpr auto kSamplingPeriod = 5s;
 constexpr uint64_t kSampleSteps = 600;  // A session is worth sampling once it has this many.
 constexpr auto kBuildMemory = 24h;      // A build that no room has run for this long is new again.
@@ -41,6 +42,7 @@ protocol::Enlist::Reply Workers::enlist(const protocol::Enlist& request) {
   last_heard_ = worker.heard = clock_.now();
   if (clock_.now() >= next_roll_call_) remove_silent_workers();
   take_back_offers();
+  for (const Bytes& mark : request.dropped()) take_back_dropped(worker, MarkId(mark));
 
   protocol::Enlist::Reply reply;
   const std::chrono::seconds slowed_by((workers_.size() - 1) / kEnlistsEachSecond);
@@ -90,7 +92,8 @@ void Workers::remove_silent_workers() {
 
 void Workers::deal(const MarkId& id, Unproved& mark) {
   const auto weigh = [&](const auto& entry) {
-    return weight(hash_of(id.view()), entry.second.hash);
+    return std::pair(std::ranges::count(mark.tried, entry.second.hash),
+                     weight(hash_of(id.view()), entry.second.hash));
   };
   const auto best = std::ranges::min_element(workers_, {}, weigh);
   hand_to(best == workers_.end() ? nullptr : &best->second, id, mark);
@@ -105,9 +108,21 @@ void Workers::hand_to(Worker* worker, const MarkId& id, Unproved& mark) {
 void Workers::take_back_offers() {
   for (; !offers_.empty() && offers_.front().first <= clock_.now(); offers_.pop_front()) {
     const auto found = unproved_.find(offers_.front().second);
-    if (found != unproved_.end() && std::exchange(found->second.on_offer, false))
-      deal(found->first, found->second);
+    if (found == unproved_.end() || found->second.offered + kProofTime > clock_.now()) continue;
+    if (std::exchange(found->second.on_offer, false)) deal(found->first, found->second);
   }
+}
+
+// Once all have tried it, it waits for its offer to run out.
+void Workers::take_back_dropped(const Worker& worker, const MarkId& id) {
+  const auto found = unproved_.find(id);
+  if (found == unproved_.end()) return;
+  Unproved& mark = found->second;
+  if (!mark.on_offer || mark.tried.back() != worker.hash ||
+      mark.tried.size() >= std::min(workers_.size(), kMostTried))
+    return;
+  mark.on_offer = false;
+  deal(id, mark);
 }
 
 void Workers::offer_marks(Worker& worker, unsigned wanted, protocol::Enlist::Reply& reply) {
@@ -119,6 +134,9 @@ void Workers::offer_marks(Worker& worker, unsigned wanted, protocol::Enlist::Rep
     --wanted;
     hand_to(nullptr, id, mark);
     mark.on_offer = true;
+    mark.offered = clock_.now();
+    if (mark.tried.size() >= std::min(workers_.size(), kMostTried)) mark.tried.clear();
+    mark.tried.push_back(worker.hash);
     offers_.emplace_back(clock_.now() + kProofTime, id);
     reply.add_unproved(id.bytes());
   }

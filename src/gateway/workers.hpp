@@ -13,7 +13,8 @@ namespace tickrec::gateway {
 
 // The workers that are up, and which of them verifies which mark. Every gateway gives a
 // mark to the same worker, whose cache is then warm. A mark is dealt out once, and again only if
-// workers come or go, so an offer costs no more than the marks that it names.
+// workers come or go or its worker fails it, so an offer costs no more than the marks that it
+// names.
 class Workers {
  public:
   Workers(const os::Loop& clock, const Index& index)
@@ -50,6 +51,8 @@ class Workers {
     bool is_recheck = false;  // It has a proof, which is void.
     Worker* owner = nullptr;  // Null while it is on offer, or no worker can take it.
     bool on_offer = false;
+    os::Time offered;
+    std::vector<uint64_t> tried;  // The hashes of those that were offered it, the latest last.
   };
   struct Build {
     os::Time seen;                     // When a room was last running it.
@@ -62,6 +65,7 @@ class Workers {
   void deal(const MarkId& id, Unproved& mark);
   void hand_to(Worker* worker, const MarkId& id, Unproved& mark);
   void take_back_offers();
+  void take_back_dropped(const Worker& worker, const MarkId& id);
   void offer_marks(Worker& worker, unsigned wanted, protocol::Enlist::Reply& reply);
   void offer_samples(protocol::Enlist::Reply& reply);
 

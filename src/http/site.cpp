@@ -60,7 +60,7 @@ Site::Site(os::RealHost& real, const os::Address& address, const os::Credentials
       rate_limit_(real.loop(), kRequestsPerSecond, kRequestsInBurst),
       server_(real, address, identity, *this) {
   add({"GET", "/health", std::nullopt, std::bind_front(&Site::health, this)});
-  add({"GET", "/metrics", protocol::kReaders, std::bind_front(&Site::metrics, this)});
+  add({"GET", "/metrics", protocol::kMonitors, std::bind_front(&Site::metrics, this)});
 }
 
 void Site::add(Route route) {

@@ -13,7 +13,8 @@
 namespace tickrec::protocol {
 namespace {
 
-constexpr std::array<std::string_view, 4> kRoleNames{"room", "engineer", "operator", "server"};
+constexpr std::array<std::string_view, 5> kRoleNames{"room", "engineer", "operator", "server",
+                                                     "monitor"};
 constexpr std::string_view kTokenPrefix = "tickrec1-";
 constexpr size_t kSessionNonceBytes = 10;
 constexpr size_t kVerifiedTokens = 100'000;

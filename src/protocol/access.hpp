@@ -21,6 +21,7 @@ enum class Role : uint8_t {
   kEngineer = 2,  // Reads, re-runs, marks, edits and releases.
   kOperator = 3,  // An engineer who may also change the cluster.
   kServer = 4,    // A recorder, gateway or worker.
+  kMonitor = 5,   // Reads metrics, and nothing else.
 };
 
 std::string_view role_name(Role role);
@@ -39,6 +40,7 @@ class Roles {
 
 constexpr Roles kAnyone{Role::kRoom, Role::kEngineer, Role::kOperator, Role::kServer};
 constexpr Roles kReaders{Role::kEngineer, Role::kOperator, Role::kServer};
+constexpr Roles kMonitors{Role::kEngineer, Role::kOperator, Role::kServer, Role::kMonitor};
 constexpr Roles kPeople{Role::kEngineer, Role::kOperator};
 constexpr Roles kOperators{Role::kOperator};
 constexpr Roles kServers{Role::kServer};

@@ -38,6 +38,14 @@ constexpr unsigned kMostMoves = 8;
 // A larger query is not worth sending twice, and must not hold up pings.
 constexpr size_t kSmallQueryBytes = 512 * limits::kKiB;
 
+// An older worker answers a ping with another error, which still shows that it is there.
+bool tells_of_a_stall(BytesView frame) try {
+  std::ignore = protocol::detail::open_reply(frame);
+  return false;
+} catch (const Error& error) {
+  return error.cause() == Cause::kSystem;
+}
+
 }  // namespace
 
 Bytes digest_of(const Query& query) {
@@ -245,8 +253,8 @@ class Scheduler::Inquiry {
     for (;;) {
       co_await os::sleep(host_.loop, kPingInterval);
       auto pinging = host_.network.call(worker, ping, kPingTimeout, os::Lane::kUrgent);
-      const os::Outcome<Bytes> frame = co_await os::attempt(std::move(pinging));
-      if (frame) last_response_ = working_[worker] = host_.loop.now();
+      os::Outcome<Bytes> frame = co_await os::attempt(std::move(pinging));
+      if (frame && !tells_of_a_stall(*frame)) last_response_ = working_[worker] = host_.loop.now();
     }
   }
 
@@ -264,7 +272,7 @@ class Scheduler::Inquiry {
       if (std::string_view(error.what()).ends_with(kQueryDropped) || is_refused_) return;
       const bool lacks_build = error.cause() == Cause::kNotFound && query_.body().empty() &&
                                query_.params().contains("build");
-      is_refused_ = !lacks_build && error.cause() != Cause::kUnavailable;
+      is_refused_ = !lacks_build && !is_workers_own(error);
       if (!lacks_build) ++failures_;
       if (declined_.empty() || lacks_build || is_refused_) error_ = error;
       declined_.insert(address);

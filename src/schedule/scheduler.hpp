@@ -22,6 +22,12 @@ constexpr int kCallerSilenceSeconds = 15;
 // What it then answers. A caller that was only paused asks again.
 constexpr std::string_view kQueryDropped = "nobody waits for this re-run any more";
 
+// Whether an error tells of the worker or the moment, and not of the job, which another may yet do.
+inline bool is_workers_own(const Error& error) {
+  return error.cause() == Cause::kUnavailable || error.cause() == Cause::kSystem ||
+         error.cause() == Cause::kDiskFull;
+}
+
 // Equal for queries that may share an answer.
 Bytes digest_of(const protocol::Query& query);
 os::Duration work_of(const protocol::Query& query);

@@ -38,7 +38,7 @@ os::Task<> Jobs::run_in_a_process(const protocol::Query& query, Bytes& result) {
   input.mutable_settings()->insert(settings_.given.begin(), settings_.given.end());
   input.mutable_gateways()->Assign(gateways_.addresses().begin(), gateways_.addresses().end());
   input.set_token(query.token());
-  if (!query.is_cold()) input.set_cache(cache_folder());
+  if (!query.is_cold() && !is_disk_hung()) input.set_cache(cache_folder());
   input.set_request(query.play());
   input.set_patched(query.body());
   os::Group<bool, Bytes> playing(real_.loop());
@@ -68,6 +68,10 @@ os::Task<> Jobs::run_on_a_thread(Job job, schedule::Urgency urgency, Wait& wait)
       work(job, addresses, cancelled, wait);
     } catch (const Error& error) {
       failure = error;
+    } catch (const std::bad_alloc&) {
+      failure = Error(Cause::kSystem, "this worker is out of memory");
+    } catch (const std::system_error& error) {
+      failure = Error(Cause::kSystem, error.what());
     } catch (const std::exception& error) {
       failure = Error(Cause::kInternal, error.what());
     }
@@ -95,7 +99,9 @@ void Jobs::work(const Job& job, const std::vector<os::Address>& addresses,
     if (wait.has_gone) fail(Cause::kUnavailable, "{}", schedule::kQueryDropped);
   };
   keep_within_bounds({}, {});
-  job({{real, gateways, directory, rerun::ObjectCache(cache_folder())}, keep_within_bounds});
+  rerun::Cluster cluster{real, gateways, directory};
+  if (!is_disk_hung()) cluster.cache.emplace(cache_folder());
+  job({cluster, keep_within_bounds});
 }
 
 }  // namespace tickrec::worker

@@ -7,6 +7,7 @@
 #include "rerun/source/cluster_recording.hpp"
 #include "rerun/trial/trial.hpp"
 #include "schedule/queue.hpp"
+#include "worker/cache_watch.hpp"
 #include "worker/merger.hpp"
 
 namespace tickrec::worker {
@@ -26,10 +27,16 @@ class Jobs {
   // A job calls whichever gateways `gateways` has as it starts.
   Jobs(os::RealHost& real, const protocol::Settings& settings, const protocol::Gateways& gateways,
        unsigned slots)
-      : real_(real), settings_(settings), gateways_(gateways), queue_(real.loop(), slots) {}
+      : real_(real),
+        settings_(settings),
+        gateways_(gateways),
+        queue_(real.loop(), slots),
+        cache_watch_(cache_folder()) {}
 
   unsigned slots() const { return queue_.slots(); }
   const schedule::Queue& queue() const { return queue_; }
+  // If so, the jobs that have begun may never end. New ones do without the cache.
+  bool is_disk_hung() const { return cache_watch_.is_hung(); }
 
   // Waits for a slot, and then for `job`, whose Error it throws. Cancelling the task stops the job
   // at its next step and waits for that, so `job` may use whatever outlives the task.
@@ -51,6 +58,7 @@ class Jobs {
   const protocol::Settings& settings_;
   const protocol::Gateways& gateways_;
   schedule::Queue queue_;
+  CacheWatch cache_watch_;
 };
 
 }  // namespace tickrec::worker

@@ -35,6 +35,8 @@ uint64_t cpu_us_with_children() {
 }
 
 rerun::TrialResult play(PlayInput input) {
+  const auto request = format::parse<rerun::TrialRequest>(input.request(), "the play");
+  rerun::take_callers_environment(request);
   protocol::Settings settings =
       protocol::restore_settings({input.settings().begin(), input.settings().end()});
   // The caller names the recorders, so they are shown only the caller's own token.
@@ -44,8 +46,7 @@ rerun::TrialResult play(PlayInput input) {
   protocol::Directory directory(real.host(), gateways, settings);
   rerun::Cluster cluster{real, gateways, directory};
   if (!input.cache().empty()) cluster.cache.emplace(input.cache());
-  return rerun::carry_out(format::parse<rerun::TrialRequest>(input.request(), "the play"),
-                          std::move(*input.mutable_patched()), cluster);
+  return rerun::carry_out(request, std::move(*input.mutable_patched()), cluster);
 }
 
 }  // namespace

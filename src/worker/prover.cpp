@@ -20,6 +20,7 @@ constexpr size_t kMostWaiting = 256;
 constexpr size_t kMostRemembered = 1024;
 // Gateways hear of them every second, and a worker samples far fewer in that time.
 constexpr size_t kMostReportedSamples = 32;
+constexpr size_t kMostReportedDrops = 64;
 // First for a checkpoint that is on its way, and then for one that the room has yet to cut.
 constexpr std::array<os::Duration, 2> kWaitsForACheckpoint = {5s, 75s};
 // Long enough to meet most nondeterminism, and short enough not to keep marks waiting.
@@ -46,13 +47,18 @@ std::string as_detail(std::string text) {
 }
 
 // `facts` are oldest first.
-bool was_replaced(uint64_t nonce, const std::vector<format::Fact>& facts) {
+bool is_latest_proof(uint64_t nonce, const std::vector<format::Fact>& facts) {
   Bytes id;
   ByteWriter(id).fixed(nonce);
-  const auto own = std::ranges::find_if(facts, [&](const format::Fact& fact) {
-    return fact.key() == "proof" && fact.id().starts_with(id);
-  });
-  return std::ranges::count(own, facts.end(), "proof", &format::Fact::key) > 1;
+  const auto latest = std::ranges::find(facts.rbegin(), facts.rend(), "proof", &format::Fact::key);
+  return latest != facts.rend() && latest->id().starts_with(id);
+}
+
+// That its copies cannot be found says nothing of a mark: repair or a backup may bring them back.
+std::unique_ptr<ClusterRecording> locate(const rerun::Cluster& cluster, const MarkId& mark) try {
+  return ClusterRecording::of_mark(cluster, mark.hex());
+} catch (const Error& error) {
+  throw Error(Cause::kUnavailable, error.what());
 }
 
 bool would_happen_again(const Error& error) {
@@ -78,6 +84,7 @@ Prover::Prover(os::Host& host, protocol::Gateways& gateways, Jobs& jobs, unsigne
 }
 
 unsigned Prover::wanted() const {
+  if (jobs_.is_disk_hung()) return 0;
   return jobs_.slots() - std::min<size_t>(marks_.size(), jobs_.slots());
 }
 
@@ -89,6 +96,7 @@ void Prover::take(const protocol::Enlist::Reply& offer) {
     return true;
   };
   for (const Bytes& mark : offer.unproved()) {
+    std::erase(dropped_, MarkId(mark));
     if (marks_.size() < kMostWaiting && std::ranges::count(marks_, MarkId(mark)) == 0)
       marks_.emplace_back(mark);
   }
@@ -110,6 +118,8 @@ os::Task<> Prover::prove_waiting_marks() {
       explaining_.spawn(explain_later(mark));
     if (!proved) {
       log::warning("mark not proved", "mark", mark, "error", proved.error().what());
+      if (dropped_.size() == kMostReportedDrops) dropped_.pop_front();
+      dropped_.push_back(mark);
       const std::lock_guard lock(begun_mutex_);
       std::erase_if(begun_, [&](const Begun& proof) { return proof.mark == mark; });
     }
@@ -127,17 +137,25 @@ os::Task<> Prover::explain_later(MarkId mark) {
 }
 
 // Every gateway may offer a mark, and offers it again once it has been widened. A slow proof of
-// the earlier window may then be stored last, and the wider one must be made anew.
-bool Prover::is_first_to_begin(const Begun& proof, const std::vector<format::Fact>& facts) {
+// the earlier window may then be stored last, and the wider one must be made anew. So must one
+// that the ledger has lost.
+bool Prover::is_first_to_begin(const Begun& proof, const std::vector<format::Fact>& facts,
+                               os::Time read) {
   const std::lock_guard lock(begun_mutex_);
   const auto is_as_good = [&](const Begun& other) {
     return other.mark == proof.mark && other.window == proof.window &&
-           !was_replaced(other.nonce, facts);
+           (other.stored >= read || is_latest_proof(other.nonce, facts));
   };
   if (std::ranges::any_of(begun_, is_as_good)) return false;
   if (begun_.size() == kMostRemembered) begun_.pop_front();
   begun_.push_back(proof);
   return true;
+}
+
+void Prover::note_stored(uint64_t nonce) {
+  const std::lock_guard lock(begun_mutex_);
+  const auto proof = std::ranges::find(begun_, nonce, &Begun::nonce);
+  if (proof != begun_.end()) proof->stored = std::chrono::steady_clock::now();
 }
 
 // False if it diverged in fields that cannot be named yet.
@@ -149,10 +167,12 @@ os::Task<bool> Prover::prove(MarkId mark, bool has_diverged) {
   std::string stack;
   const uint64_t nonce = host_.random();
   const auto job = [&](const Bench& bench) {
-    const auto recording = ClusterRecording::of_mark(bench.cluster, mark.hex());
+    const auto recording = locate(bench.cluster, mark);
     recording->want_stored_bytes();
+    const os::Time read = std::chrono::steady_clock::now();
     const std::vector<format::Fact> edits = recording->facts();
-    is_repeat = !has_diverged && !is_first_to_begin({mark, recording->window(), nonce}, edits);
+    is_repeat =
+        !has_diverged && !is_first_to_begin({mark, recording->window(), nonce}, edits, read);
     if (is_repeat) return;
     is_widened =
         std::ranges::count(recording->holds(), format::Hold::WIDENED, &format::Hold::purpose) > 0;
@@ -185,6 +205,7 @@ os::Task<bool> Prover::prove(MarkId mark, bool has_diverged) {
     facts[protocol::kProofStepsKey] = protocol::proof_steps_text(report.steps);
   if (!stack.empty()) facts[protocol::kStackKey] = stack;
   co_await gateways_.call(edit);
+  note_stored(nonce);
   if (!has_diverged) ++(verified ? counts_.verified : ran ? counts_.diverged : counts_.failed);
   log::info("mark re-run", "mark", mark, "proof", proof);
   co_return !ran || verified || report.from_live;

@@ -32,6 +32,8 @@ class Prover {
   os::Signal& hungry() { return hungry_; }
   // The last builds that it has finished with.
   const std::deque<Bytes>& sampled() const { return sampled_; }
+  // The last marks that it has given up, and not taken again.
+  const std::deque<MarkId>& dropped() const { return dropped_; }
   const ProofCounts& counts() const { return counts_; }
 
  private:
@@ -39,10 +41,12 @@ class Prover {
     MarkId mark;
     StepRange window;
     uint64_t nonce;  // Of the edit that stores its result.
+    os::Time stored = os::kNever;
   };
 
   os::Task<> prove_waiting_marks();
-  bool is_first_to_begin(const Begun& proof, const std::vector<format::Fact>& facts);
+  bool is_first_to_begin(const Begun& proof, const std::vector<format::Fact>& facts, os::Time read);
+  void note_stored(uint64_t nonce);
   os::Task<bool> prove(MarkId mark, bool has_diverged = false);
   os::Task<> explain_later(MarkId mark);
   os::Task<> sample_waiting_sessions();
@@ -58,6 +62,7 @@ class Prover {
   std::mutex begun_mutex_;    // Jobs run on threads of their own.
   std::deque<Begun> begun_;   // The latest proofs.
   std::deque<Bytes> sampled_;
+  std::deque<MarkId> dropped_;
   ProofCounts counts_;
   os::Signal offered_;
   os::Signal hungry_;

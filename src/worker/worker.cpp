@@ -13,6 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr const char* kDefaultAddress = "127.0.0.1:7420";
+constexpr const char* kDiskHangs = "the disk of this worker's cache does not answer";
 // Two of these without an answer, and the worker reports itself unhealthy.
 constexpr os::Duration kEnlistTimeout = 5s;
 // For a worker that has just started or woken to hear of revocations.
@@ -51,13 +52,17 @@ Worker::Worker(os::RealHost& real, const protocol::Settings& settings, unsigned 
   server_.on<protocol::StillWaiting>(
       protocol::kReaders, [this](const protocol::Caller&, const protocol::StillWaiting& waiting) {
         merger_.note_waiting(waiting.query());
+        if (jobs_.is_disk_hung()) fail(Cause::kSystem, "{}", kDiskHangs);
         return protocol::StillWaiting::Reply();
       });
   for (const os::Address& gateway : settings.gateways) {
     if (known_gateways_.configure(gateway)) enlist_with(gateway);
   }
   if (settings.http.empty()) return;
-  const auto trouble = [this]() -> std::string { return is_cut_off() ? "no gateway answers" : ""; };
+  const auto trouble = [this]() -> std::string {
+    if (jobs_.is_disk_hung()) return kDiskHangs;
+    return is_cut_off() ? "no gateway answers" : "";
+  };
   const auto has_heard = [this] { return last_heard_ != os::Time(); };
   site_.emplace(real, settings.http, settings.credentials, gatekeeper_,
                 http::Site::Monitor{trouble, std::bind_front(&Worker::measure, this), has_heard});
@@ -146,8 +151,18 @@ os::Task<protocol::Query::Reply> Worker::answer(protocol::Caller caller, protoco
     if (std::cmp_greater(finish / 1ms, query.latest_finish_ms())) co_return reply;
   }
   const Merger::Asker asker{query.id(), caller.gives_up};
-  const Merger::Work work = [&](Wait& wait) { return work_on(std::move(query), wait); };
-  co_return co_await merger_.answer(digest, asker, work);
+  bool is_own = false;
+  const Merger::Work work = [&](Wait& wait) {
+    is_own = true;
+    return work_on(std::move(query), wait);
+  };
+  for (;;) {
+    auto answered = co_await os::attempt(merger_.answer(digest, asker, work));
+    gatekeeper_.require_good(caller);  // It may have been revoked while it waited.
+    // A play uses its first caller's token, whose denial says nothing of the others'.
+    if (answered || is_own || answered.error().cause() != Cause::kDenied)
+      co_return std::move(*answered);
+  }
 }
 
 os::Task<protocol::Query::Reply> Worker::work_on(protocol::Query query, Wait& wait) {
@@ -171,6 +186,7 @@ os::Task<> Worker::stay_enlisted(os::Address gateway) {
     *enlist.mutable_load() = load_for(protocol::Query::PERSON);
     enlist.mutable_sampled()->Add(prover_.sampled().begin(), prover_.sampled().end());
     enlist.set_wanted(prover_.wanted());
+    for (const MarkId& mark : prover_.dropped()) enlist.add_dropped(mark.bytes());
     auto reply = co_await os::attempt(protocol::call(host_, gateway, enlist, kEnlistTimeout));
     if (reply) {
       last_heard_ = host_.loop.now();

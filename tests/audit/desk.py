@@ -101,8 +101,9 @@ class Desk:
         file, is_old = self.machine.data / "export.tickrec", not self.machine.is_upgraded()
         file.unlink(missing_ok=True)
         _, outcome = self.machine.tickrec("export", mark["mark"], "-o", file)
-        self.note("export", mark=mark["mark"], **outcome)
-        if outcome["code"] == 0:
+        # One that admits a gap is held to the same promises as any other.
+        self.note("export", mark=mark["mark"], is_written=file.exists(), **outcome)
+        if file.exists():
             self.rerun("export", file, mark=mark["mark"])
             if self.machine.plan.is_upkeep:
                 self.import_file(file, mark)

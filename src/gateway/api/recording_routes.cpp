@@ -168,12 +168,15 @@ schedule::WorkerChoice choice_for(const Backend& backend, BytesView mark,
 }
 
 // A worker drops a query that nobody asks about any more.
-os::Task<Answered> while_wanted(os::Loop& loop, const Request& request, os::Task<Answered> asking) {
+os::Task<Answered> while_wanted(Backend backend, const Request& request,
+                                os::Task<Answered> asking) {
+  os::Loop& loop = backend.host.loop;
   os::Group<bool, Answered> work(loop);
   work.add(true, std::move(asking));
   while (!request.has_hung_up()) {
-    if (auto finished = co_await work.next(loop.now() + kHangUpPoll))
-      co_return std::move(*finished->outcome);
+    auto finished = co_await work.next(loop.now() + kHangUpPoll);
+    backend.gateway.require_good(request.caller);
+    if (finished) co_return std::move(*finished->outcome);
   }
   fail(Cause::kUnavailable, "the caller has closed its connection");
 }
@@ -213,8 +216,7 @@ Answer ask_worker(Backend backend, std::shared_ptr<Reruns> reruns, std::string v
   const schedule::WorkerChoice choice = choice_for(backend, mark, *player);
   const std::shared_ptr<const Bytes> sent_earlier = reruns->builds.find(build);
   const auto ask = [&] {
-    return os::attempt(
-        while_wanted(backend.host.loop, request, reruns->scheduler.ask(query, choice)));
+    return os::attempt(while_wanted(backend, request, reruns->scheduler.ask(query, choice)));
   };
   auto answer = co_await ask();
   if (answer && !query.body().empty()) {

@@ -35,6 +35,7 @@ class BackupFolder {
   std::filesystem::path file_of(const MarkId& mark, Shelf shelf = Shelf::kMarks) const;
   // From the other shelf. False if it is not there.
   bool move_to(Shelf shelf, const MarkId& mark) const;
+  const std::filesystem::path& path() const { return path_; }
   ObjectFolder& objects() { return objects_; }
 
  private:

@@ -115,6 +115,7 @@ void record_new_session(Recording& recording, const Snapshot& start, Step last,
   const format::PackedBuild build = format::pack_build(start.library);
   format::SessionInfo session = recording.session();
   session.set_parent_session(session.id());
+  session.set_rebased(true);
   session.set_id(identity.session.bytes());
   session.set_first_step(steps.first.number());
   session.set_build(build.id.bytes());

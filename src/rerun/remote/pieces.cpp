@@ -38,7 +38,8 @@ bool join_piece(Report& whole, StepRange steps, const PlayedPiece& piece) {
   for (int place = 0; place + 1 < piece.unverified_size(); place += 2)
     whole.unverified.add({Step(piece.unverified(place)), Step(piece.unverified(place + 1))});
   if (piece.has_last_matched()) whole.last_matched = Step(piece.last_matched());
-  if (piece.has_full_hash()) whole.full_hash = StateHash{piece.full_hash()};
+  if (piece.has_full_hash() && steps.last == whole.steps.last)
+    whole.full_hash = StateHash{piece.full_hash()};
   whole.outlived_live_room = piece.outlived_live_room();
   if (piece.has_stop()) {
     whole.original.stop = {piece.stop().hung() ? Stop::Kind::kHung : Stop::Kind::kCrashed,

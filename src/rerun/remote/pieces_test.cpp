@@ -22,6 +22,14 @@ TEST_F(Pieces, JoinWithOneHashForEachStep) {
   EXPECT_EQ(whole.hashes.size(), whole.steps.count());
 }
 
+TEST_F(Pieces, HaveOnlyTheLastStepsFullHash) {
+  PlayedPiece middle = piece_with({3, 4});
+  middle.set_full_hash(4);
+  ASSERT_TRUE(join_piece(whole, {Step(12), Step(13)}, middle));
+  ASSERT_TRUE(join_piece(whole, {Step(13), Step(14)}, piece_with({4, 5})));
+  EXPECT_FALSE(whole.full_hash);
+}
+
 TEST_F(Pieces, DoNotJoinAtAnotherHashOrWithAStepUnplayed) {
   EXPECT_FALSE(join_piece(whole, rest, piece_with({9, 4, 5})));
   EXPECT_FALSE(join_piece(whole, rest, piece_with({3, 4})));

@@ -3,6 +3,7 @@
 #include "rerun/remote/pieces.hpp"
 #include "rerun/remote/search.hpp"
 #include "rerun/remote/summary.hpp"
+#include "rerun/trial/batch.hpp"
 #include "rerun/trial/plain_run.hpp"
 #include "rerun/trial/remote_plays.hpp"
 #include "sdk/capture/threads.hpp"
@@ -11,6 +12,8 @@ namespace tickrec::rerun {
 namespace {
 
 using namespace std::chrono_literals;
+
+constexpr const char* kAllowedImports = "TICKREC_ALLOW_IMPORTS";
 
 Trial trial_in(const TrialRequest& request) {
   Trial trial;
@@ -90,7 +93,12 @@ TrialRequest request_for(const format::SessionInfo& session, const Trial& trial)
   request.set_afresh(trial.player.afresh);
   request.set_step_timeout_ms(std::min<int64_t>(trial.player.step_timeout / 1ms, UINT32_MAX));
   request.set_jobs(1);
+  if (const char* const names = std::getenv(kAllowedImports)) request.set_allowed_imports(names);
   return request;
+}
+
+void take_callers_environment(const TrialRequest& request) {
+  setenv(kAllowedImports, request.allowed_imports().c_str(), 1);
 }
 
 TrialResult carry_out(const TrialRequest& request, Bytes patched, const Cluster& cluster) {
@@ -104,6 +112,8 @@ TrialResult carry_out(const TrialRequest& request, Bytes patched, const Cluster&
     times.end("locate");
     if (auto piece = play_piece(*recording, trial, request.follows_another(), times))
       *result.mutable_piece() = std::move(*piece);
+  } else if (request.is_a_case()) {
+    result.set_json(to_line(full_report(*recording, trial)));
   } else if (request.has_search_from()) {
     *result.mutable_searched() = search_piece(*recording, trial, Step(request.search_from()));
     times.end("play");

@@ -13,5 +13,8 @@ TrialRequest request_for(const format::SessionInfo& session, const Trial& trial)
 
 // Throws as run_trial() does. `patched` is empty if there is none.
 TrialResult carry_out(const TrialRequest& request, Bytes patched, const Cluster& cluster);
+// For a process that plays for someone else, before it starts a thread. A verdict must not depend
+// on the variables of whoever happens to play.
+void take_callers_environment(const TrialRequest& request);
 
 }  // namespace tickrec::rerun

@@ -26,6 +26,17 @@ bool gives_older_verdicts(const WorkerLoad& worker) { return worker.rules() < kV
 
 }  // namespace
 
+protocol::Query query_for(const TrialRequest& request, const Trial& trial,
+                          const std::string& token) {
+  protocol::Query query;
+  query.set_play(request.SerializeAsString());
+  query.set_token(token);
+  if (trial.patched) query.set_body(*trial.patched);
+  if (query.ByteSizeLong() > limits::kMessageBytes - limits::kKiB)
+    fail(Cause::kUnavailable, "the build is too large to send to a worker");
+  return query;
+}
+
 Workers::Workers(os::RealHost& real, const protocol::Settings& settings, Options options)
     : real_(real),
       settings_(settings),
@@ -76,7 +87,7 @@ std::optional<Summary> Workers::run(ClusterRecording& recording, const Trial& tr
     if (trial.prove) summary = run_spread(recording, trial);
     if (!summary) summary = run_whole(recording, trial);
   } catch (const Error& error) {
-    if (error.cause() != Cause::kUnavailable && error.cause() != Cause::kSystem) throw;
+    if (!schedule::is_workers_own(error)) throw;
     trouble_ = error.what();
     return std::nullopt;
   }
@@ -147,7 +158,7 @@ std::optional<Summary> Workers::run_spread(ClusterRecording& recording, Trial pr
       for (const TrialResult& result : real_.run(ask_all(std::move(jobs), proof)))
         answers.push_back(result.share());
     } catch (const Error& error) {
-      if (error.cause() != Cause::kUnavailable && error.cause() != Cause::kSystem) throw;
+      if (!schedule::is_workers_own(error)) throw;
       if (proof.announce)
         proof.announce(
             fmt::format("Some plays are played here, since {}.", printable(error.what())));
@@ -183,14 +194,9 @@ os::Task<std::vector<TrialResult>> Workers::ask_all(std::vector<Job> jobs, const
 }
 
 os::Task<TrialResult> Workers::ask(Job job, const Trial& trial) {
-  protocol::Query query;
-  query.set_play(job.request.SerializeAsString());
-  query.set_token(settings_.credentials.token);
+  protocol::Query query = query_for(job.request, trial, settings_.credentials.token);
   query.set_work_ms(std::clamp<int64_t>(job.work / 1ms, 1, UINT32_MAX));
   query.set_is_cold(options_.is_cold);
-  if (trial.patched) query.set_body(*trial.patched);
-  if (query.ByteSizeLong() > limits::kMessageBytes - limits::kKiB)
-    fail(Cause::kUnavailable, "the build is too large to send to a worker");
   schedule::WorkerChoice choice = choice_;
   choice.favourite = job.worker;
   const os::Time began = real_.loop().now();

@@ -8,6 +8,10 @@
 
 namespace tickrec::rerun {
 
+// Throws kUnavailable if the trial's build is too large for a worker.
+protocol::Query query_for(const TrialRequest& request, const Trial& trial,
+                          const std::string& token);
+
 // Has the cluster's workers run one trial for a person who waits. Calls block.
 class Workers {
  public:

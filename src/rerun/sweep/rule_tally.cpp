@@ -163,7 +163,9 @@ RuleTally::Plan RuleTally::plan(size_t most_sessions) const {
     const Step began(session->check_began());
     for (const StepRange range : kept.ranges()) {
       if (!range.contains(steps.first)) continue;
-      plan.earlier[session->id()] = {std::max(began, range.first), Step(session->check_next()),
+      // Steps that were settled before it was followed are not reported, but lead the check in.
+      const Step next = session->check_next() == 0 ? steps.first : Step(session->check_next());
+      plan.earlier[session->id()] = {std::max(began, range.first), next,
                                      session->check_variables()};
     }
   }

@@ -56,6 +56,16 @@ TEST_F(RuleTallyTest, CoversEachStepThatWasNotThereAtFirstWhateverItsDate) {
   EXPECT_EQ(steps().waiting() + steps().not_kept() + steps().uncovered(), 0U);
 }
 
+TEST_F(RuleTallyTest, LeadsTheCheckInOverStepsThatWereThereAtFirst) {
+  keep(1, 100);
+  tally.pass_over(cluster);
+  keep(1, 130);
+  tally.look_at(cluster);
+  const CheckState check = tally.plan(SIZE_MAX).earlier.at(id_of(1));
+  EXPECT_EQ(check.began, Step(0));
+  EXPECT_EQ(check.next, Step(100));
+}
+
 TEST_F(RuleTallyTest, NamesStepsThatWentBeforeTheirTurnAndCoversThemIfTheyReturn) {
   keep(1, 100);
   tally.look_at(cluster);

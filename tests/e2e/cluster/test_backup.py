@@ -2,9 +2,11 @@
 import fcntl
 import re
 import shutil
+import signal
 
 import pytest
 
+from api_client import Client
 from harness import COULD_NOT_RUN, OK, REFUSED, wait_until
 from recordings import Recorded, session_of
 
@@ -75,7 +77,7 @@ def reruns(cluster, target):
 def destroy_disks(cluster, recorders):
     for recorder in recorders:
         recorder.kill()
-        shutil.rmtree(recorder.data)
+        shutil.rmtree(recorder.data, ignore_errors=True)
     for recorder in recorders:
         recorder.start()
 
@@ -260,6 +262,28 @@ def test_a_mark_that_is_short_of_a_copy_is_not_restored_again(make_cluster, fold
     wait_until(lambda: not all(each["up"] for each in cluster.json("status", code=None)["recorders"]
                                ), "the gateway misses it")
     assert counts(recover(cluster, folder)) == {"present": 1}
+
+
+def test_a_revoked_token_stays_so_and_a_worker_verifies_recovered_marks(make_small, folder):
+    cluster = make_small(workers=1)
+    mark, = record(cluster, 100)
+    leaver = Client(cluster)
+
+    def is_verified():
+        return cluster.json("show", mark, code=None).get("proof") == "verified"
+    wait_until(is_verified, "it is verified")
+    file = cluster.folder / "leaver.toml"
+    file.write_text(cluster.config.read_text().replace(
+        re.search(r"tickrec1-\w+", cluster.config.read_text())[0], leaver.token))
+    cluster.tickrec("revoke", file)
+    back_up(cluster, folder)
+    cluster.workers[0].signal(signal.SIGSTOP)
+    destroy_disks(cluster, cluster.recorders + cluster.gateways)
+    cluster.wait_for_ledger()
+    recover(cluster, folder)
+    assert "revoked" in cluster.tickrec("marks", "--config", file, code=COULD_NOT_RUN).stderr
+    cluster.workers[0].signal(signal.SIGCONT)
+    wait_until(is_verified, "it is verified again")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md describes it")

@@ -97,3 +97,11 @@ def test_with_no_quorum_answers_say_so_and_reruns_go_on(make_cluster):
     assert not cluster.json("rerun", mark)["ledger_confirmed"]
     cluster.recorders[0].start()
     wait_until(lambda: cluster.json("marks")["ledger"]["confirmed"], "the quorum is back")
+
+
+def test_an_undo_by_state_restores_only_marks_of_that_state(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    [mark] = Recorded(cluster, 100, steps=200).marks
+    cluster.tickrec("release", mark)
+    assert cluster.json("release", "--undo", "--state", "lost")["restored"] == []
+    assert cluster.json("release", "--undo", "--state", "held")["restored"] == [mark]

@@ -39,7 +39,7 @@ def test_an_export_and_its_import_have_the_screenshots_that_no_hold_has_yet(make
     os.kill(uplink, signal.SIGSTOP)
     try:
         shown, file = shots(mark), tmp_path / "bug.tickrec"
-        wait_until(lambda: cluster.json("export", mark, "-o", file)["silent_recorders"] == 0,
+        wait_until(lambda: cluster.json("export", mark, "-o", file, code=None)["gaps"] == [],
                    "all answer in time")
     finally:
         os.kill(uplink, signal.SIGCONT)

@@ -68,8 +68,12 @@ def start_prometheus(cluster):
     folder, address = cluster.folder, f"{cluster.ip}:20990"
     settings, = re.findall(r"```yaml\n(.*?)```", (SOURCE / "docs/monitoring.md").read_text(), re.S)
     settings = re.sub(r"targets: .*", f'targets: ["{cluster.gateways[0].http}"]', settings)
+    settings += "    tls_config: {ca_file: gateways.pem}\n"
+    (folder / "gateways.pem").write_text(
+        re.search(r"-+BEGIN CERT.*END CERTIFICATE-+", (cluster.gateways[0].data / "web.pem")
+                  .read_text(), re.S)[0])
     (folder / "prometheus.yml").write_text(settings.replace("15s", "2s"))
-    (folder / "tickrec-token").write_text(Client(cluster).token)
+    (folder / "tickrec-token").write_text(Client(cluster, "monitor").token)
     shutil.copy(MONITORING / "alerts.yml", folder)
     server = cluster.spawn(shutil.which("prometheus"), f"--config.file={folder}/prometheus.yml",
                            f"--storage.tsdb.path={folder}/series",

@@ -46,3 +46,12 @@ def test_a_view_is_of_its_own_marks_patch_and_of_some_steps(tmp_path, make_clust
         return response.status, json.load(response).get("value")
     assert [view(early, 190, 200), view(late, 190, 200)] == [(200, 99), (200, -100)]
     assert view(late, 200, 190) == (400, None) and cluster.workers[0].process.poll() is None
+
+
+def test_diff_starts_a_patch_where_a_rerun_does(tmp_path, make_cluster):
+    shop, cluster = Workshop(tmp_path), make_cluster(recorders=3, gateways=1)
+    source = edited(GAME, "hp -= 200;", "hp -= 200;\n    hp += n == 100;\n")
+    game, fix = shop.build_all(source, edited(source, "-= 200", "-= 1"))
+    mark = mark_in(cluster, game, 100, lead=50)
+    change, = cluster.json("diff", mark, 99, 100, "hp", "--build", fix)["changes"]
+    assert (str(change["old"]), str(change["new"])) == ("99", "100")

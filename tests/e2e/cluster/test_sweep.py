@@ -224,3 +224,15 @@ def test_steps_on_silent_recorders_are_named(shop, make_cluster):
         recorder.kill()
     found = cluster.json("sweep", *shop.check("expect(false)"), code=INCONCLUSIVE)
     assert [steps for _, *steps in ranges(found["uncovered"])] == [[0, 100]]
+
+
+def test_a_rebased_mark_is_no_room(make_cluster, tmp_path):
+    cluster, shop = make_cluster(recorders=3, gateways=1), Workshop(tmp_path)
+    source = world("int hp = 100;", "if (n == 80) hp -= 200;")
+    game, later = shop.build_all(source, source.replace("int hp", "int mana = 0; int hp"))
+    mark, check = mark_in(cluster, game, 100, lead=50), shop.check("expect(w.hp > 0)")
+    cluster.tickrec("rebase", mark, "--build", later, *check)
+    wait_until(lambda: len(cluster.json("marks")["marks"]) == 2, "both are listed")
+    said = cluster.tickrec("sweep", *check, "--json", code=CHECK_FAILED).stdout
+    assert [each["id"] for each in cluster.json("marks")["marks"] if each["session"] in said] == [
+        mark]

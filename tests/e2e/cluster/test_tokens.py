@@ -5,6 +5,7 @@ import tomllib
 import pytest
 
 from access import connect, issue
+from api_client import Client
 from harness import BIN, COULD_NOT_RUN, REFUSED, clean_environment, run, wait_until
 from recordings import Recorded
 from wire import ANSWERED, DENIED
@@ -105,3 +106,12 @@ def test_a_worker_that_missed_a_revocation_reruns_nothing_for_the_token(
     for server in cluster.recorders + ([gateway] if teller == "gateway" else []):
         server.start()
     wait_until(lambda: ask()[0] == DENIED, "the worker has heard")
+
+
+def test_a_monitors_token_reads_only_metrics(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    monitor = Client(cluster, "monitor")
+    assert monitor.send("GET", "/metrics").status == 200
+    monitor.json("GET", "marks", status=403)
+    for server in cluster.gateways[0], cluster.recorders[0]:
+        assert connect(server, monitor.token).call("Find")[0] == DENIED

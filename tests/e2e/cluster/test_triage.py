@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from api_client import Client
 from duel import DAMAGE_CHECK, record_in
 from harness import COULD_NOT_RUN, REFUSED, wait_until
+from recordings import Recorded
 from workshop import INPUT, Workshop, serve, world
 
 GAME = world("int* volatile none = nullptr;", """
@@ -94,3 +95,12 @@ def test_marks_are_edited_by_filter_and_grouped_by_check_or_original(make_cluste
     assert sorted(cluster.json("show", e)["tags"]) == sorted(before + tags)
     too_many = [f"--add-tag=u{number}" for number in range(27)]
     assert "up to 32 tags" in cluster.json("edit", e, *too_many, code=COULD_NOT_RUN)["error"]
+
+
+def test_a_chain_of_duplicates_never_closes(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    one, two, three = Recorded(cluster, 50, 100, 150, steps=200).marks
+    cluster.tickrec("edit", one, "--duplicate-of", two)
+    cluster.tickrec("edit", two, "--duplicate-of", three)
+    cluster.tickrec("edit", three, "--duplicate-of", one, code=None)
+    assert not cluster.json("show", three)["facts"].get("duplicate_of")
