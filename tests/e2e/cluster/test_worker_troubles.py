@@ -9,7 +9,8 @@ import pytest
 
 from access import connect, issue
 from api_client import Client
-from harness import BIN, CANNOT_BE_TESTED, CHECK_FAILED, OK, clean_environment, run, wait_until
+from harness import (BIN, CANNOT_BE_TESTED, CHECK_FAILED, OK, PATIENCE_S, clean_environment, run,
+                     wait_until)
 from recordings import wait_until_kept
 from test_scheduler import has_a_play, long_mark
 from test_worker_views import COUNTER, send, verified_mark
@@ -65,7 +66,9 @@ def test_a_worker_that_cannot_play_fails_no_batch_and_keeps_no_mark(shop, make_c
 
 def test_a_job_leaves_a_worker_whose_disk_hangs(shop, cluster):
     mark, api = verified_mark(cluster, shop.build(COUNTER)), Client(cluster)
-    for file in [path for path in cluster.workers[0].data.rglob("*") if path.is_file()]:
+    disk, api.connection.timeout = cluster.workers[0].data, PATIENCE_S
+    wait_until((disk / "probe").exists, "the worker has all its files")
+    for file in [path for path in disk.rglob("*") if path.is_file()]:
         pipe = file.with_suffix(".pipe")
         os.mkfifo(pipe)  # Opening it waits for good.
         pipe.rename(file)
