@@ -56,5 +56,7 @@ struct ThreadRecord {
 
 // A global that points to the first ThreadRecord.
 constexpr std::string_view kThreadsSymbol = "tickrec_threads";
+// A bool: the thread that ends steps was left inside a frame. Builds before 0.3.0 lack it.
+constexpr std::string_view kMidFrameSymbol = "tickrec_is_mid_frame";
 
 }  // namespace tickrec::ingame

@@ -80,10 +80,28 @@ Check::~Check() = default;
 
 void Check::look_at(const Sight& sight) {
   step_ = sight.record.step;
-  run(guarded<call_check>, &sight, fmt::format("could not be run on step {}", step_));
+  const auto call = [&](const Sight& shown) {
+    run(guarded<call_check>, &shown, fmt::format("could not be run on step {}", step_));
+  };
+  const bool is_mid_frame = sight.world.program().is_mid_frame(sight.world.world());
+  if (!is_mid_frame && !frame_) return call(sight);
+
+  if (!frame_) frame_.emplace().first = step_;
+  frame_->actions += sight.record.actions;
+  frame_->messages += sight.messages.value_or("");
+  const std::string unchecked = fmt::format(
+      "from step {} on, the server is inside a frame, which was not checked", frame_->first);
+  std::erase(result_.notes, unchecked);
+  if (is_mid_frame && ++frame_->steps < kMostStepsInFrame)
+    return result_.notes.push_back(unchecked);
+  const OpenFrame frame = *std::exchange(frame_, std::nullopt);
+  StepRecord record = sight.record;
+  record.actions = frame.actions;
+  call({sight.world, record, frame.messages, sight.unfinished, sight.is_patched});
 }
 
 std::optional<Bytes> Check::digest() {
+  if (frame_) return std::nullopt;
   std::optional<Bytes> digest;
   const lua_CFunction take_digest = [](lua_State* lua) {
     *static_cast<std::optional<Bytes>*>(lua_touserdata(lua, 1)) = digest_of_variables(lua);

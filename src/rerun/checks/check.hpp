@@ -66,6 +66,16 @@ class Check {
   static int call_check(lua_State* lua);
   void run(int (*function)(lua_State*), const void* argument, std::string_view occasion);
 
+  // A step that ends inside a server's frame is shown with the one that ends the frame. One that
+  // waits for longer than this is taken to be idle.
+  static constexpr int kMostStepsInFrame = 64;
+  struct OpenFrame {
+    Step first;
+    int steps = 0;
+    Bytes actions, messages;
+  };
+
+  std::optional<OpenFrame> frame_;
   CheckResult result_;
   Step step_;
   std::optional<types::Value> root_;  // Of that step.

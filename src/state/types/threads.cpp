@@ -52,6 +52,10 @@ Frame innermost_frame(const WorldView& world, uint64_t at) {
 
 }  // namespace
 
+bool Program::is_mid_frame(BytesView world) const {
+  return mid_frame_ != nullptr && part_of(world, mid_frame_->address, 1).front() != 0;
+}
+
 std::vector<ThreadEntry> threads_of(const Program& program, BytesView world) {
   const elf::Symbol* const first = program.threads();
   if (first == nullptr) return {};

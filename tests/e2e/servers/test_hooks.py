@@ -1,7 +1,10 @@
 """The hooks that switch a server's threads keep its registers, and let each thread run."""
+import os
 from pathlib import Path
 
 import pytest
+
+from harness import wait_until
 
 HEAD = """
     #include <tickrec/background.h>
@@ -141,3 +144,41 @@ def test_a_lock_on_a_file_keeps_out_only_the_thread_that_wants_it(servers, take,
           {give};
         }}
         int main() {{ std::jthread one(save), two(save); }}""")
+
+
+def test_a_check_sees_whole_frames_and_all_their_packets(servers):
+    done = servers.record(servers.build_text("server.cpp", HEAD + """
+        long purse = 9, vault;
+        int main() {
+          for (int frame = 0; frame < 3; ++frame) {
+            tickrec_end_step();
+            --purse;
+            tickrec_mark(1, "", "");  // A message.
+            std::jthread([] { usleep(100000); }).join();
+            ++vault;
+          }
+          tickrec_end_step();
+        }"""))
+    (servers.folder / "sum.lua").write_text("""
+        local count = 0
+        function check(world, step)
+          count = count + #step.messages
+          expect(world.purse + world.vault == 9 and count >= world.vault)
+        end""")
+    assert "the check passed" in servers.tickrec("rerun", done.file, "--check", "sum.lua").stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_thread_that_reads_a_named_pipe_stops_no_other(servers):
+    os.mkfifo(servers.folder / "console")
+    server = servers.start_recording(servers.build_text("server.cpp", HEAD + """
+        int main(int, char** words) {
+          std::thread([=] {
+            char letter;
+            if (read(open(words[1], O_RDWR), &letter, 1) < 0) puts("failed");
+          }).detach();
+          usleep(100000);
+        }"""), servers.folder / "console")
+    wait_until(lambda: server.process.poll() is not None or "hung" in server.log.read_text(),
+               "it has ended or hung")
+    assert server.process.poll() == 0

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <string_view>
 #include <tuple>
 #include <utility>
 
@@ -19,6 +20,7 @@ tickrec::ingame::ThreadRecord* tickrec_threads = nullptr;
 TICKREC_OUTSIDE tickrec::ingame::Thread* tickrec_running_thread = nullptr;
 // Only the order of turns matters. So this has a name that a comparison passes over.
 uint64_t tickrec_turns = 0;
+bool tickrec_is_mid_frame = false;
 void tickrec_switch_stack(uint64_t* from, uint64_t to);  // In switches.S.
 }
 
@@ -34,6 +36,8 @@ using State = Thread::State;
 constexpr int64_t kStartNs = 1000 * kSecondNs;
 // As Linux's timer slack. It bounds how often a loop of tiny sleeps runs.
 constexpr int64_t kShortestWaitNs = 50'000;
+
+constexpr const char* kNap = "a busy loop";
 
 // More than a late room makes up for by stepping faster.
 constexpr int64_t kMostLagNs = kSecondNs / 2;
@@ -183,6 +187,15 @@ extern "C" [[gnu::noinline]] void tickrec_run_threads() {
   }
 }
 
+// Between two frames it waits for a time, or for input. Within one, it waits for others' work.
+bool is_inside_frame(const Thread& thread) {
+  if (!thread.ends_steps || thread.state == State::kFinished || schedule.is_stopped) return false;
+  if (thread.state != State::kWaiting) return true;
+  const std::string_view call = thread.waits_in;
+  return (thread.waker == Waker::kThread && thread.deadline_ns == kNever) || call == kNap ||
+         (thread.key == &outside_events && thread.deadline_ns == kNever);
+}
+
 // A thread that keeps looking, and never waits, is waiting all the same.
 void note_restlessness(uint32_t at_first, uint32_t once_napping) {
   constexpr uint32_t kMost = 10'000;
@@ -261,6 +274,7 @@ void run_threads() {
   tickrec_run_threads();
   schedule.rest_of_tokens = process.rest_of_tokens;
   end_interruptions();
+  tickrec_is_mid_frame = first_by(is_inside_frame, turn_of) != nullptr;
   put_stacks_in_world();
   if (!schedule.is_stopped) fail_if_deadlocked();
 }
@@ -330,8 +344,7 @@ void nap() {
   constexpr uint32_t kNapsOfEachLength = 4, kMostDoublings = 4;
   Thread& thread = *tickrec_running_thread;
   const uint32_t naps = std::min(thread.naps + 1, kNapsOfEachLength * kMostDoublings);
-  wait({.deadline_ns = now_ns() + (kShortestWaitNs << (naps / kNapsOfEachLength)),
-        .call = "a busy loop"});
+  wait({.deadline_ns = now_ns() + (kShortestWaitNs << (naps / kNapsOfEachLength)), .call = kNap});
   thread.naps = naps;
 }
 
