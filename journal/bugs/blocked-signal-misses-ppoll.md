@@ -7,8 +7,8 @@ Kind: hangs. State: fixed.
 
 **Cause.** A handler ran at once, whatever the masks. The main thread's mask stood for all, and `ppoll`, `pselect` and `epoll_pwait` dropped theirs.
 
-**Fix.** Each thread has a mask and pending signals, and inherits the mask. One rule picks the thread that takes a signal. `pthread_kill` ends the wait of the thread that it names, and an interval timer keeps its beat.
+**Fix.** Each thread has a mask and pending signals, and inherits the mask. One rule picks the thread that takes a signal. `pthread_kill` ends the wait of the thread that it names, and an interval timer keeps its beat. `siglongjmp` puts the mask back: a second tester found that the first fix left it.
 
-**Cost.** A handler that runs in the server's own thread does not get its `sa_mask`, since a long jump would not undo that.
+**Cost.** A handler that runs in the server's own thread does not get its `sa_mask`.
 
 **Test.** `tests/e2e/servers/test_signals.py`.

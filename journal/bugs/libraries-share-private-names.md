@@ -9,6 +9,8 @@ Kind: wrong answers. State: fixed.
 
 **Fix.** The first link asks the linker what it read, and notes those files by path. One function joins a library or a module with its own options, and one decides which names are shared. Modules are linked last, so the program's copy wins. A module is known by enough of its path. The same trace now gives the digests: the earlier guess took an unused archive beside a shared library, and missed one inside a `-Wl,` word.
 
+A second tester found five links that this first broke, and a silent clash with a name that the program hides. Those are mended, and that clash is refused again.
+
 **Cost.** `-init`, `-fini` and a library's linker script are refused. A module that is opened from another folder than the one that was named is still taken for it, if no other module has its name.
 
 **Test.** `tests/e2e/servers/test_linking.py`.

@@ -57,7 +57,6 @@ void run_program() {
 
 void* create(uint64_t /*seed*/, const char* config, size_t config_size) {
   take_config(wire::Config::unpack({config, config_size}));
-  begin_network_step();
   start_main_thread(run_program);
   run_threads();
   end_network_step();
@@ -83,6 +82,7 @@ void take_action(const tickrec_action& action) {
 void step(void* /*state*/, uint64_t /*number*/, const tickrec_action* actions, size_t count) {
   begin_network_step();
   wake_all(&outside_events);
+  offer_pending_signals();
   std::for_each_n(actions, count, take_action);
   run_threads();
   end_network_step();

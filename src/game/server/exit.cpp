@@ -13,23 +13,31 @@ namespace tickrec::ingame {
 namespace {
 
 struct ExitHandler {
-  void (*run)(const void*);
-  const void* argument;
+  void (*run)(void*);
+  void* argument;
   const void* module;
 };
+
+// They are kept apart from the handlers, so that a patch's world compares with one of 0.2.0.
+struct ExitStage {
+  void (*run)(const void*);
+  const void* argument;
+  size_t earlier_handlers;
+};
+Lasting<std::vector<ExitStage>> exit_stages;
 
 Lasting<std::vector<ExitHandler>> exit_handlers;
 Lasting<std::vector<void (*)()>> quick_exit_handlers;
 
 }  // namespace
 
-void add_exit_handler(void (*run)(const void*), const void* argument) {
-  exit_handlers->push_back({run, argument, nullptr});
+void add_exit_stage(void (*run)(const void*), const void* argument) {
+  exit_stages->push_back({run, argument, exit_handlers.is_made() ? exit_handlers->size() : 0});
 }
 
-void run_exit_handlers(const void* module) {
+void run_exit_handlers(const void* module, size_t spared) {
   // A handler may add others.
-  for (size_t index = exit_handlers->size(); index-- > 0;) {
+  for (size_t index = exit_handlers->size(); index-- > spared;) {
     const ExitHandler handler = (*exit_handlers)[index];
     if (module != nullptr && handler.module != module) continue;
     exit_handlers->erase(exit_handlers->begin() + static_cast<ptrdiff_t>(index));
@@ -40,7 +48,7 @@ void run_exit_handlers(const void* module) {
 
 extern "C" {
 
-int __wrap___cxa_atexit(void (*run)(const void*), void* argument, void* module) {
+int __wrap___cxa_atexit(void (*run)(void*), void* argument, void* module) {
   if (allocates_in_world()) exit_handlers->push_back({run, argument, module});
   return 0;
 }
@@ -68,6 +76,12 @@ int __wrap___cxa_at_quick_exit(void (*run)(), void* /*module*/) {
 
 [[noreturn]] void __wrap_exit(int code) {
   destroy_thread_locals();
+  while (!exit_stages->empty()) {
+    const ExitStage stage = exit_stages->back();
+    exit_stages->pop_back();
+    run_exit_handlers(nullptr, stage.earlier_handlers);
+    stage.run(stage.argument);
+  }
   run_exit_handlers(nullptr);
   std::fflush(nullptr);
   __wrap__exit(code);

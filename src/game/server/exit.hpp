@@ -1,11 +1,13 @@
 #pragma once
 
+#include <cstddef>
+
 namespace tickrec::ingame {
 
-// As atexit() does.
-void add_exit_handler(void (*run)(const void*), const void* argument);
+// exit() calls it after the handlers that are added later, and before those that there are now.
+void add_exit_stage(void (*run)(const void*), const void* argument);
 
 // Runs what a module has registered to run as it is closed, last first. Null means everyone's.
-void run_exit_handlers(const void* module);
+void run_exit_handlers(const void* module, size_t spared = 0);
 
 }  // namespace tickrec::ingame

@@ -9,6 +9,7 @@ class Lasting {
  public:
   T& operator*() { return *(value_ != nullptr ? value_ : value_ = new T()); }
   T* operator->() { return &**this; }
+  bool is_made() const { return value_ != nullptr; }
 
  private:
   T* value_ = nullptr;

@@ -52,6 +52,7 @@ namespace {
 struct ModuleUse {
   int opens = 0;
   bool is_global = false;
+  bool is_kept = false;  // It is closed, but still loaded for the sake of its thread-locals.
 };
 
 Lasting<std::map<const Module*, ModuleUse>> module_uses;
@@ -124,7 +125,7 @@ void start(const Module& module) {
 void destroy_program_and_modules(const void* /*unused*/) {
   destroy(tickrec_programs_calls);
   for (const auto& [module, use] : *module_uses) {
-    if (use.opens > 0) destroy(module->calls);
+    if (use.opens > 0 || use.is_kept) destroy(module->calls);
   }
 }
 
@@ -134,13 +135,12 @@ void destroy_program_and_modules(const void* /*unused*/) {
 // program's after.
 void set_up_libraries() {
   construct(tickrec_archives_calls);
-  add_exit_handler([](const void*) { destroy(tickrec_archives_calls); }, nullptr);
+  add_exit_stage([](const void*) { destroy(tickrec_archives_calls); }, nullptr);
   for (const Library* next = tickrec_libraries; next->file_name != nullptr; ++next) {
     construct(next->calls);
-    add_exit_handler([](const void* row) { destroy(static_cast<const Library*>(row)->calls); },
-                     next);
+    add_exit_stage([](const void* row) { destroy(static_cast<const Library*>(row)->calls); }, next);
   }
-  add_exit_handler(destroy_program_and_modules, nullptr);
+  add_exit_stage(destroy_program_and_modules, nullptr);
 }
 
 extern "C" {
@@ -162,7 +162,8 @@ const void* __wrap_dlopen(const char* path, int flags) {
   if (use.opens == 0 && (flags & RTLD_NOLOAD) != 0) return nullptr;
   use.is_global = (use.is_global && use.opens > 0) || (flags & RTLD_GLOBAL) != 0;
   const bool is_lasting = module->is_lasting != 0 || (flags & RTLD_NODELETE) != 0;
-  if (std::exchange(use.opens, use.opens + (is_lasting ? 2 : 1)) == 0) start(*module);
+  const bool was_open = std::exchange(use.opens, use.opens + (is_lasting ? 2 : 1)) > 0;
+  if (!was_open && !std::exchange(use.is_kept, false)) start(*module);
   return module;
 }
 
@@ -172,6 +173,8 @@ int __wrap_dlclose(const void* handle) {
   if (use == nullptr) return fail_with("shared object not open"), -1;
   if (--use->opens > 0) return 0;
   const Module& module = *static_cast<const Module*>(handle);
+  use->is_kept = has_thread_locals_to_destroy(module.handle);
+  if (use->is_kept) return 0;
   destroy(module.calls);
   run_exit_handlers(module.handle);
   return 0;

@@ -26,10 +26,15 @@ void route_client(uint32_t client, uint32_t socket) {
 size_t room_to_send() { return kStepOutputBytes - std::min(kStepOutputBytes, bytes_sent_in_step); }
 void note_sent(size_t bytes) { bytes_sent_in_step += bytes + kMostOverheadBytes; }
 
-void begin_network_step() { bytes_sent_in_step = 0; }
+void begin_network_step() {
+  for (const auto& [id, socket] : Socket::all()) socket->begin_step();
+  bytes_sent_in_step = 0;
+}
 
 void end_network_step() {
+  if (bytes_sent_in_step == 0) return;
   for (const auto& [id, socket] : Socket::all()) socket->end_step();
+  bytes_sent_in_step = 0;
 }
 
 void take_network_event(wire::Event event, uint32_t client, std::string_view data) {

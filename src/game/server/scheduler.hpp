@@ -46,6 +46,7 @@ void note_fruitless_poll();
 // Runs the destructors of this thread's thread_local variables, as exit() does first. In a signal's
 // handler, also those of the thread that has taken the signal.
 void destroy_thread_locals();
+bool has_thread_locals_to_destroy(const void* module);
 // Gives those between two offsets their first values again, in every thread.
 void reset_all_thread_locals(uint64_t begin, uint64_t end);
 

@@ -28,6 +28,7 @@ class Socket : public Description {
   int set_option(int level, int name, std::string_view value);
   int get_option(int level, int name, std::string& value);
 
+  virtual void begin_step() {}
   // Wakes those who wait for the next step's room.
   virtual void end_step() {}
   // `client` is this socket, or one of its peers.

@@ -107,9 +107,10 @@ class StreamSocket final : public Socket {
     return state_ == State::kConnected ? remote_ : wire::Address{};
   }
 
+  void begin_step() override { sent_in_step_ = 0; }
+
   void end_step() override {
     if (!is_stalled_ && room() == 0) note_change();
-    sent_in_step_ = 0;
   }
 
   void take_peer(uint32_t client, const wire::Peer& peer) override {

@@ -223,7 +223,7 @@ void Network::send_datagram(Socket& socket, BytesView packet, const wire::Addres
 }
 
 void Network::flush(Socket& socket) {
-  if (socket.behind_since && !socket.is_paused && !socket.is_stalled &&
+  if (!socket.unsent.empty() && socket.behind_since && !socket.is_paused && !socket.is_stalled &&
       Clock::now() < *socket.behind_since + kMostHolding)
     return;
   const int64_t sent = socket.unsent.empty() ? 0 : send_to(socket.fd.get(), socket.unsent);

@@ -102,6 +102,9 @@ def test_a_loop_that_works_until_nothing_changes_splits_no_frame(servers):
     done = servers.record(servers.build_text("server.cpp", HEAD + """
         #include <chrono>
         int cells[300];
+        volatile int cursor;
+        [[gnu::noipa]] void advance() { __atomic_add_fetch(&cursor, 1, __ATOMIC_RELAXED); }
+        [[gnu::noipa]] bool is_left() { return (cursor >> 20) == 0; }
         [[gnu::noinline]] void sort() {
           for (bool changed = true; changed;) {
             changed = false;
@@ -117,6 +120,7 @@ def test_a_loop_that_works_until_nothing_changes_splits_no_frame(servers):
             for (int at = 0; at < 300; ++at) cells[at] = -at;
             sort();
           }
+          for (cursor = 0; is_left();) advance();
           printf("%d\\n", std::chrono::steady_clock::now() == start);
         }""", "-O2"))
     assert done.stdout == "1\n"
@@ -179,6 +183,7 @@ def test_a_thread_that_reads_a_named_pipe_stops_no_other(servers):
           }).detach();
           usleep(100000);
         }"""), servers.folder / "console")
-    wait_until(lambda: server.process.poll() is not None or "hung" in server.log.read_text(),
+    wait_until(lambda: server.process.poll() is not None or "hung" in server.log.read_text()
+               or "pipe_read" in Path(f"/proc/{server.process.pid}/wchan").read_text(),
                "it has ended or hung")
     assert server.process.poll() == 0

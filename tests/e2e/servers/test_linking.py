@@ -180,3 +180,24 @@ def test_modules_of_one_name_are_opened_again(servers, compiler, play, in_engine
     paths = [servers.folder / f"{n}/game.so" for n in (10, 20)]
     servers.expect_as_plain(servers.folder / "server", *paths, *paths,
                             flags=[f"--module={path}" for path in paths])
+
+
+@pytest.mark.parametrize("objects, options", [
+    ("", "-l:libm.so.6 -lm"), ("-flto", ""), ("", "-Wl,--sort-section,alignment")])
+def test_a_library_may_be_linked_with(servers, objects, options):
+    make(servers, 1, f"$CC -c {objects} rules.c; " + SHARED.replace("-o lib", f"{options} -o lib"))
+    servers.expect_as_plain(servers.folder / "server")
+
+
+@pytest.mark.parametrize("play, libraries", [
+    ("thread_local std::vector<int> seen; seen.push_back(1); return seen.size();", ""),
+    ('unsigned char name[9]; return ns_name_pton("a", name, 9) + ns_get16(name);', "-lresolv")],
+    ids=["thread-local with a destructor", "library of the system"])
+def test_a_module_may_have_a(servers, play, libraries):
+    shell(servers, f"$CXX -shared game.c {libraries} -o game.so\n"
+          "$CXX -DIN_ENGINE=0 main.c -o server", main=OPENS_EACH, shared="",
+          game=f'#include <resolv.h>\n#include <vector>\nextern "C" int play() {{ {play} }}')
+    module = servers.folder / "game.so"
+    plain = run(servers.folder / "server", module, module, env=servers.env)
+    assert servers.record(servers.folder / "server", module, module,
+                          flags=[f"--module={module}"]).stdout == plain.stdout

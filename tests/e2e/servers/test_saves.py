@@ -35,11 +35,15 @@ def test_so_does_exit_in_a_signals_handler(servers):
         #include <csignal>
         #include <cstdio>
         #include <cstdlib>
-        struct Save { ~Save() { std::puts("saved"); } };
+        struct Save {
+          bool is_alive = true;
+          ~Save() { std::puts("saved"), (volatile bool&)is_alive = false, usleep(100000); }
+        };
         int main() {
           thread_local Save own;
           std::signal(SIGALRM, [](int) { std::exit(0); });
-          for (alarm(1);;) sleep(1);
+          for (alarm(1); own.is_alive;) usleep(1000);
+          std::puts("it ran on");
         }"""))
 
 

@@ -95,3 +95,19 @@ def test_the_server_itself_decides_what_a_signal_does(servers, signals):
                    or server.process.poll() is not None, "it has taken the last")
         server.signal(number)
     assert server.wait() == 0 and "has had 4" in server.output.read_text()
+
+
+def test_a_long_jump_puts_the_mask_back(servers):
+    servers.expect_as_plain(build(servers, """
+        #include <setjmp.h>
+        sigjmp_buf start;
+        int main() {
+          set_up();
+          if (sigsetjmp(start, 1) == 0) {
+            sigprocmask(SIG_BLOCK, &term, nullptr);
+            raise(SIGTERM);
+            siglongjmp(start, 1);
+          }
+          usleep(200000);
+          printf("%d\\n", handled);
+        }"""))

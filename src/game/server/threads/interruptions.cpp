@@ -34,13 +34,20 @@ struct Counts {
   uint32_t background_slices = 0;
   uint32_t foreground_runs = 0;
   int64_t calls_left_at_spin = 0;
-  uint32_t spins = 0;  // In this run, as the next two are.
-  uint32_t slices_of_run = 0;
-  uint64_t earlier_digest = 0;
+  uint32_t spins = 0;  // In this run.
   int real_locks = 0;  // That the running thread has taken in this run.
   bool is_background_over = false;
 };
 TICKREC_OUTSIDE Counts counts;
+
+// Of polls(), in this run.
+struct PollSearch {
+  uint64_t slices = 0, near_digest = 0;
+  uint64_t slices_since_look = 0, whole_digest = 0;
+  int misses = 0;
+  bool has_looked = false;  // For the first of a pair of looks.
+};
+TICKREC_OUTSIDE PollSearch search;
 
 bool must_stop(uint64_t counter, uint32_t count, ThreadSlice slice) {
   if (count >= most_slices() && slice.can_stop) return true;
@@ -64,18 +71,45 @@ struct Registers {
   const uint64_t* stack;
 };
 
+uint64_t digest_of(uint64_t digest, const uint64_t* begin, const uint64_t* end) {
+  constexpr uint64_t kOddFactor = 0x9e3779b97f4a7c15;
+  for (const uint64_t word : std::span(begin, end))
+    digest = std::rotl((digest ^ word) * kOddFactor, 29);
+  return digest;
+}
+
 // Whether the running thread is where it was at an earlier slice of this run, with the same
-// registers and locals. Then it polls. This is Brent's search for a cycle.
-bool has_come_round(const Registers& registers) {
-  constexpr uint64_t kMostWords = 128, kOddFactor = 0x9e3779b97f4a7c15;
-  uint64_t digest = 0;
-  const auto add = [&](uint64_t word) { digest = std::rotl((digest ^ word) * kOddFactor, 29); };
-  for (const uint64_t word : registers.general) add(word);
-  const uint64_t words = (tickrec_counted_top - reinterpret_cast<uint64_t>(registers.stack)) / 8;
-  for (const uint64_t word : std::span(registers.stack, std::min(words, kMostWords))) add(word);
-  if (counts.slices_of_run > 0 && digest == counts.earlier_digest) return true;
-  if (std::has_single_bit(++counts.slices_of_run)) counts.earlier_digest = digest;
+// registers and nearest locals. This is Brent's search for a cycle.
+bool has_come_round(const Registers& registers, const uint64_t* top) {
+  constexpr ptrdiff_t kMostWords = 128;
+  const uint64_t digest =
+      digest_of(digest_of(0, registers.general.begin(), registers.general.end()), registers.stack,
+                registers.stack + std::min(top - registers.stack, kMostWords));
+  if (search.slices > 0 && digest == search.near_digest) return true;
+  if (std::has_single_bit(++search.slices)) search.near_digest = digest;
   return false;
+}
+
+// It does if it has come round, and has changed nothing in the world or on its stack meanwhile.
+// Looks at the world are so far apart that they cost less than the work between them.
+bool polls(const Thread& thread, const Registers& registers) {
+  constexpr uint64_t kLeastSlices = 64, kWorldBytesInSlice = 16 << 10;
+  const auto* const top = reinterpret_cast<const uint64_t*>(tickrec_counted_top);
+  const uint64_t end = world_header().heap_end & ~uint64_t{7};
+  ++search.slices_since_look;
+  if (!has_come_round(registers, top)) return false;
+  if (thread.naps > 0) return true;
+  const uint64_t apart = (kLeastSlices + (end - kWorldAddress) / kWorldBytesInSlice)
+                         << search.misses;
+  if (!search.has_looked && search.slices_since_look < apart) return false;
+  const uint64_t digest = digest_of(digest_of(0, registers.stack, top),
+                                    reinterpret_cast<const uint64_t*>(kWorldAddress),
+                                    reinterpret_cast<const uint64_t*>(end));
+  search.slices_since_look = 0;
+  const bool is_same = std::exchange(search.whole_digest, digest) == digest;
+  search.has_looked = !search.has_looked;
+  if (!search.has_looked) ++search.misses;
+  return is_same;
 }
 
 }  // namespace
@@ -96,7 +130,8 @@ bool may_run(Thread& thread, bool time_has_passed) {
   tickrec_counted_top = thread.stack.top;
   tickrec_calls_left = kSliceCalls;
   counts.real_locks = 0;
-  counts.spins = counts.slices_of_run = 0;
+  counts.spins = 0;
+  search = {};
   return may_go_on(thread,
                    {.is_first_of_run = true, .can_stop = true, .time_has_passed = time_has_passed});
 }
@@ -113,7 +148,7 @@ bool tickrec_end_slice(const Registers* registers) {
   tickrec_calls_left = kSliceCalls;
   const bool can_stop = counts.real_locks <= 0;
   Thread& thread = this_thread();
-  if (thread.ends_steps && !thread.is_background()) return !can_stop || !has_come_round(*registers);
+  if (thread.ends_steps && !thread.is_background()) return !can_stop || !polls(thread, *registers);
   return may_go_on(thread, {.is_first_of_run = false, .can_stop = can_stop});
 }
 

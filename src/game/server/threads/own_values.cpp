@@ -21,6 +21,7 @@ struct Destructor {
   void (*destroy)(void*);
   void* object;
   Destructor* earlier;
+  const void* module;
 };
 
 struct KeyValue {
@@ -73,7 +74,19 @@ void destroy_locals_of(uint32_t number) {
 
 void destroy_thread_locals() {
   destroy_locals_of(this_thread().number);
-  destroy_locals_of(this_thread().signals.stands_for);
+  Thread* const taker = thread_numbered(this_thread().signals.stands_for);
+  if (taker == nullptr || taker->destructors == nullptr) return;
+  halt(*taker);  // On Linux it would be in the handler.
+  destroy_locals_of(taker->number);
+}
+
+bool has_thread_locals_to_destroy(const void* module) {
+  for (const Thread* thread = first_thread(); thread != nullptr; thread = thread->following()) {
+    for (const Destructor* one = thread->destructors; one != nullptr; one = one->earlier) {
+      if (one->module == module) return true;
+    }
+  }
+  return false;
 }
 
 void reset_all_thread_locals(uint64_t begin, uint64_t end) {
@@ -97,7 +110,7 @@ extern "C" {
 int __wrap___cxa_thread_atexit(void (*destroy)(void*), void* object, void* library) {
   if (!is_in_thread()) return __runtime___cxa_thread_atexit(destroy, object, library);
   auto* const added = make_in_world<Destructor>();
-  *added = {destroy, object, this_thread().destructors};
+  *added = {destroy, object, this_thread().destructors, library};
   this_thread().destructors = added;
   return 0;
 }

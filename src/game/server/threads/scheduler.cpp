@@ -21,6 +21,7 @@ TICKREC_OUTSIDE tickrec::ingame::Thread* tickrec_running_thread = nullptr;
 // Only the order of turns matters. So this has a name that a comparison passes over.
 uint64_t tickrec_turns = 0;
 bool tickrec_is_mid_frame = false;
+extern uint64_t* tickrec_signal_mask;                    // In jumps.S.
 void tickrec_switch_stack(uint64_t* from, uint64_t to);  // In switches.S.
 }
 
@@ -92,7 +93,9 @@ void run(Thread& thread) {
   thread.state = State::kReady;
   note_use(thread.stack);
   swap_locals(thread);
+  tickrec_signal_mask = &thread.signals.blocked;
   tickrec_switch_stack(&progress.own_stack, thread.stack.pointer);
+  tickrec_signal_mask = nullptr;
   swap_locals(thread);
   tickrec_running_thread = nullptr;
   if (thread.state != State::kFinished) return;
@@ -328,6 +331,15 @@ void wake_all(const void* key) { wake(key, kMostThreads); }
 
 void wake_thread(Thread& thread) {
   if (thread.state == State::kWaiting) make_ready(thread, true);
+}
+
+void halt(Thread& thread) {
+  thread.state = State::kWaiting;
+  thread.key = &thread.turn;
+  thread.deadline_ns = kNever;
+  thread.waits_in = "exit";
+  thread.waker = Waker::kOutside;
+  thread.signals.is_interruptible = false;
 }
 
 void yield() {

@@ -220,6 +220,10 @@ int MaskForWait::result_of(int found) const {
   return found;
 }
 
+void offer_pending_signals() {
+  if (first_taker() != nullptr) start_stand_in(stand_in_for_takers);
+}
+
 void take_signal(int number) {
   if (is_signal(number)) send_signal(pending_signals, number);
 }
@@ -232,6 +236,7 @@ int __wrap_sigaction(int number, const struct sigaction* wanted, struct sigactio
   struct sigaction& action = signal_actions.at(number);
   const struct sigaction before = action;
   if (wanted != nullptr) {
+    if (wanted->sa_handler == SIG_IGN) pending_signals &= ~bit_of(number);
     action.sa_handler = wanted->sa_handler;
     action.sa_flags = wanted->sa_flags;
     action.sa_mask = {{signals_in(wanted->sa_mask)}};

@@ -96,6 +96,8 @@ bool wait(const Wait& wait);
 // Wakes those that have waited longest, and gives their count.
 int wake(const void* key, int most);
 void wake_thread(Thread& thread);
+// It waits for ever. It is not the running one.
+void halt(Thread& thread);
 // Lets the other threads that are ready run first.
 void yield();
 // For a thread that polls: it sleeps a little, and longer each time.
