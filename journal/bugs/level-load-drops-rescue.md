@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** On a disk that hangs, the queue may take twice the spool's memory and 64 MiB.
 
-**Test.** `test_killed_together.py::test_so_is_a_room_that_has_just_read_a_large_level`.
+**Test.** `test_killed_together.py::test_so_is_a_room_that_has_just_read_a_large_level`. At first it passed without the fix too, by waiting the minute until the files were made again.

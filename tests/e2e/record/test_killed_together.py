@@ -193,6 +193,8 @@ def test_so_is_a_room_that_has_just_read_a_large_level(start):
         server.save()
     level.unlink()
     await_copies(server)
+    # The files must have stayed, and not only have been made again a minute later.
+    assert "would now lose" not in (server.home / "server.log").read_text()
     server.step("last-step")
     wait_until(lambda: is_in_rescue_log(folder, b"last-step"), "it is written")
     kill_both(server)
