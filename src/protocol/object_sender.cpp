@@ -37,6 +37,9 @@ size_t object_bytes(const Request& request) {
   return bytes;
 }
 
+bool may_wait_for_sync(const Keep& /*request*/) { return true; }
+bool may_wait_for_sync(const Store& request) { return request.awaits_sync(); }
+
 const auto& pieces_of(const Store& request) { return request.pieces(); }
 const auto& pieces_of(const Keep& request) { return request.hold().pieces(); }
 
@@ -162,8 +165,8 @@ os::Task<typename Request::Reply> ObjectSender::send(os::Address to, Request& re
   request.mutable_objects()->DeleteSubrange(0, request.objects_size());
   const os::Time sent_at = host_.loop.now();
   typename Request::Reply reply = co_await sent;
-  // A hold's last reply waits for a sync, which says nothing of the link.
-  if (std::is_same_v<Request, Store> || !reply.missing().empty())
+  // A last reply may wait for a sync, which says nothing of the link.
+  if (!may_wait_for_sync(request) || !reply.missing().empty())
     pacer_.measure(to, bytes, host_.loop.now() - sent_at);
   if constexpr (std::is_same_v<Request, Store>) {
     if (reply.quiet()) pacer_.end_rest();

@@ -313,6 +313,8 @@ class Recorder::Service {
     directory_->note_stream(request);
     const SessionId session(request.session().id());
     const bool borrow = request.borrow();
+    const bool awaits_sync = request.awaits_sync();
+    std::vector<format::Piece> to_sync(request.to_sync().begin(), request.to_sync().end());
     protocol::Store::Reply reply;
     if (is_bulky(request)) {
       bulk_senders_.join(session);
@@ -323,6 +325,8 @@ class Recorder::Service {
     for (const Step step : taken.passed_over) reply.add_passed_over(step.number());
     for (const ObjectId& id : missing) reply.add_missing(id.bytes());
     if (!missing.empty()) reply.set_pause_ms(awaited_.pause() / 1ms);
+    if (missing.empty())
+      reply.set_synced(co_await store_->count_synced(session, std::move(to_sync), awaits_sync));
     const StoredSession* stored = store_->history.find(session);
     reply.set_lacks_build(stored == nullptr || !stored->has_build());
     *reply.mutable_disk() = store_->volume.health().syncs().speed();

@@ -39,7 +39,7 @@ Folder::Folder(os::Host& machine, os::Path path, std::shared_ptr<os::File> file)
 
   using protocol::kAnyone;
   server_.on<Store>(kAnyone,
-                    [this](const Caller&, const Store& request) { return store(request); });
+                    [this](const Caller&, Store request) { return store(std::move(request)); });
   server_.on<Keep>(kAnyone,
                    [this](const Caller&, Keep request) { return keep(std::move(request)); });
   server_.on<protocol::Ping>(
@@ -147,11 +147,20 @@ void Folder::require_sound_disk() const {
   if (sync_failed_) fail(Cause::kSystem, "{} could not be synced; check its disk", path_.string());
 }
 
-Store::Reply Folder::store(const Store& request) {
+os::Task<> Folder::sync() {
+  auto synced = co_await os::attempt(file_->sync());
+  sync_failed_ = sync_failed_ || !synced;
+  require_sound_disk();
+}
+
+// While the room lives, a power cut would take the uplink's copy too, so a sync would gain nothing.
+os::Task<Store::Reply> Folder::store(Store request) {
   Store::Reply reply = take_objects(request, request.session(), request.pieces());
-  if (!reply.missing().empty()) return reply;
+  if (!reply.missing().empty()) co_return reply;
   for (const format::Piece& piece : request.pieces()) archive_->add(piece);
-  return reply;
+  if (request.ended()) co_await sync();
+  reply.set_synced(request.to_sync_size());
+  co_return reply;
 }
 
 os::Task<Keep::Reply> Folder::keep(Keep request) {
@@ -162,9 +171,7 @@ os::Task<Keep::Reply> Folder::keep(Keep request) {
 
   if (!holds_.contains(HoldId(hold.id()))) archive_->add(hold);
   holds_.emplace(hold.id());
-  auto synced = co_await os::attempt(file_->sync());
-  sync_failed_ = sync_failed_ || !synced;
-  require_sound_disk();
+  co_await sync();
   reply.set_answer(Keep::Reply::HELD);
   co_return reply;
 }

@@ -40,7 +40,8 @@ class Folder : os::Network {
   typename Request::Reply take_objects(
       const Request& request, const format::SessionInfo& session,
       const google::protobuf::RepeatedPtrField<format::Piece>& pieces);
-  protocol::Store::Reply store(const protocol::Store& request);
+  os::Task<> sync();
+  os::Task<protocol::Store::Reply> store(protocol::Store request);
   os::Task<protocol::Keep::Reply> keep(protocol::Keep request);
   void require_sound_disk() const;
 

@@ -6,10 +6,8 @@ namespace {
 using namespace std::chrono_literals;
 using format::Piece;
 
-// A press names a step that the tester saw a little while ago.
-// A recorder does not sync what is streamed at once. Kept this long, a piece can be sent again
-// after a power loss, however fast the room steps.
-constexpr os::Duration kUnsyncedFor = 10s;
+// A press names a step that the tester saw a little while ago, however fast the room steps.
+constexpr os::Duration kResidentFor = 10s;
 // For the next press, when several testers report one moment.
 constexpr os::Duration kShortcutKeptFor = 5s;
 // A window and its aftermath, with time for the clients' last uploads. An older piece can still be
@@ -46,7 +44,7 @@ bool Retention::needs_time_for_log() {
   uint64_t unsent_bytes = 0;
   for (const auto& [number, entry] : history_.resident()) {
     if (entry.kind() != Piece::LOG) continue;
-    if (!is_on_recorders(entry)) {
+    if (!streams_.is_synced(entry)) {
       unsent_bytes += entry.charged_bytes();
     } else if (number > newest_safe_run_) {
       newest_safe_run_ = number;
@@ -74,9 +72,9 @@ void Retention::free_what_is_safe(Step anchor) {
   }
   const auto unneeded = [&](const Entry& entry) {
     const os::Duration age = session_.now() - entry.added;
-    if (age < kUnsyncedFor) return false;
+    if (age < kResidentFor || !streams_.is_synced(entry)) return false;
     if (entry.from_client()) return age >= kClientPiecesResidentFor && entry.stored;
-    return entry.steps().last < anchor && streams_.is_safe(entry);
+    return entry.steps().last < anchor;
   };
   for (Entry* entry : select(history_.resident(), unneeded)) history_.only_remember(*entry);
 }

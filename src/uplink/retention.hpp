@@ -15,9 +15,9 @@ struct Wants {
 };
 
 // Bounds the history. It keeps resident what a new recorder would need for an F8 (the newest base
-// that is a window old, and the log since) and whatever the recorders lack. Past the buffers'
-// limits it sheds routine screenshots, shortcuts, bases that the log can recompute, and last the
-// oldest log.
+// that is a window old, and the log since) and whatever the recorders have not synced. Past the
+// buffers' limits it sheds routine screenshots, shortcuts, bases that the log can recompute, and
+// last the oldest log.
 class Retention {
  public:
   Retention(LiveSession& session, History& history, Reporter& reporter, const Streams& streams,

@@ -27,6 +27,13 @@ constexpr os::Duration kBaseOfferInterval = 20s;
 // After an ended room's backlog found no room. The recorder meanwhile takes the session for silent,
 // and so lets live rooms' bases have its space.
 constexpr os::Duration kBacklogRest = 1min;
+// A recorder syncs every second by itself, so it is usually asked just once. One of
+// release 0.2.0 does not answer, and this time is all that speaks for its copy.
+constexpr os::Duration kSyncedAfter = 3s;
+constexpr os::Duration kSyncPollInterval = 500ms;
+// The log's buffer must not fill with what only waits for a sync.
+constexpr uint64_t kUnsyncedPartOfBuffer = 8;
+constexpr size_t kSyncPieces = 4 * kBatchPieces;
 
 }  // namespace
 
@@ -45,9 +52,10 @@ Stream::Stream(LiveSession& session, History& history, protocol::ObjectSender& o
 os::Task<> Stream::run() {
   while (true) {
     Batch batch = next_batch();
+    ask_for_sync(batch);
     const bool tells_end = batch.request.ended();
     const bool is_backlog = batch.request.backlog();
-    sent_at_ = session_.now();
+    const os::Time asked_at = sent_at_ = session_.now();
     sent_bytes_ = batch.bytes;
     auto delivery = object_sender_.deliver(recorder_.address(), std::move(batch.request),
                                            protocol::Urgency::kHistory);
@@ -63,6 +71,7 @@ os::Task<> Stream::run() {
     failing_ = false;
     backoff_.reset();
     note_stored(*reply, batch.entries);
+    note_synced(*reply, batch.to_sync, asked_at);
     told_end_ = told_end_ || tells_end;
     // What was added meanwhile does not count, or a busy room's streams would never catch up.
     if (batch.complete && reply->missing().empty()) {
@@ -72,6 +81,8 @@ os::Task<> Stream::run() {
     }
     changed_.notify();
 
+    if (session_.ended && batch.complete && !reply->has_synced() && !drained())
+      co_await history_.grew().wait_for(kSyncPollInterval);
     const os::Time heartbeat = session_.now() + kHeartbeat;
     while (drained() && !troubled_ && session_.now() < heartbeat)
       co_await history_.grew().wait_until(heartbeat);
@@ -82,6 +93,7 @@ Stream::Batch Stream::next_batch() {
   History::Entries& resident = history_.resident();
   std::erase_if(taken_, [&](uint64_t number) { return !resident.contains(number); });
   std::erase_if(passed_over_, [&](uint64_t number) { return !resident.contains(number); });
+  std::erase_if(unsynced_, [&](const auto& taken) { return !taken_.contains(taken.first); });
 
   Batch batch;
   *batch.request.mutable_session() = session_.info;
@@ -108,6 +120,43 @@ Stream::Batch Stream::next_batch() {
   return batch;
 }
 
+void Stream::ask_for_sync(Batch& batch) const {
+  const History::Entries& resident = history_.resident();
+  uint64_t log_bytes = 0;
+  for (const auto& [number, taken_at] : unsynced_) {
+    const Entry& entry = resident.at(number);
+    if (entry.kind() == format::Piece::LOG) log_bytes += entry.charged_bytes();
+  }
+  const bool is_urgent = (session_.ended && batch.complete) ||
+                         log_bytes > session_.options.log_buffer_bytes / kUnsyncedPartOfBuffer;
+  for (const auto& [number, taken_at] : unsynced_) {
+    if (batch.to_sync.size() == kSyncPieces) break;
+    if (is_urgent || session_.now() >= taken_at + kSyncedAfter) batch.to_sync.push_back(number);
+  }
+  batch.request.set_awaits_sync(is_urgent);
+  if (is_urgent) std::ranges::copy(batch.entries, std::back_inserter(batch.to_sync));
+  for (const uint64_t number : batch.to_sync) {
+    format::Piece& named = *batch.request.add_to_sync() = resident.at(number).piece;
+    named.mutable_objects()->DeleteSubrange(1, named.objects_size() - 1);
+  }
+}
+
+void Stream::note_synced(const protocol::Store::Reply& reply, const std::vector<uint64_t>& entries,
+                         os::Time asked_at) {
+  for (size_t i = 0; i < entries.size() && reply.missing().empty(); ++i) {
+    const auto taken = unsynced_.find(entries[i]);
+    if (taken == unsynced_.end()) continue;
+    if (reply.has_synced() ? i < reply.synced() : asked_at >= taken->second + kSyncedAfter)
+      unsynced_.erase(taken);
+  }
+}
+
+void Stream::forget_taken() {
+  taken_.clear();
+  unsynced_.clear();
+  told_end_ = false;
+}
+
 void Stream::note_stored(const protocol::Store::Reply& reply,
                          const std::vector<uint64_t>& entries) {
   const os::Address address = recorder_.address();
@@ -116,13 +165,16 @@ void Stream::note_stored(const protocol::Store::Reply& reply,
   const Entry* build = reply.lacks_build() ? history_.latest(format::Piece::BUILD) : nullptr;
   const bool was_evicted = build != nullptr && has_taken(*build);
   if (std::exchange(boot_, reply.boot()) != reply.boot() || was_evicted) {
-    taken_.clear();
-    told_end_ = false;
+    forget_taken();
     history_.grew().notify();
   }
   // Something is missing only if it was shed on the way, and the rest is then sent again.
-  if (reply.missing().empty()) taken_.insert(entries.begin(), entries.end());
-  if (reply.missing().empty()) note_passed_over(reply, entries);
+  if (reply.missing().empty()) {
+    taken_.insert(entries.begin(), entries.end());
+    note_passed_over(reply, entries);
+    for (const uint64_t number : entries) unsynced_[number] = session_.now();
+    if (session_.ended && !entries.empty()) history_.grew().notify();
+  }
   tight_ = reply.tight();
   disk_ = reply.disk();
   offer_bases_if_due(reply.lacks_base());
@@ -164,8 +216,7 @@ void Stream::offer_bases_if_due(bool lacks_base) {
 os::Task<> Stream::back_off(std::string problem) {
   if (!std::exchange(failing_, true))
     log::warning("recorder failed", "recorder", recorder_.address(), "error", problem);
-  taken_.clear();
-  told_end_ = false;
+  forget_taken();
   caught_up_ = false;
   troubled_ = true;
   changed_.notify();
@@ -179,7 +230,8 @@ bool Stream::lacks_anything() const {
 }
 
 bool Stream::drained() const {
-  return told_end_ == session_.is_known_to_have_ended() && !lacks_anything();
+  return told_end_ == session_.is_known_to_have_ended() && !lacks_anything() &&
+         (!session_.ended || unsynced_.empty());
 }
 
 os::Time Stream::due(int tolerance) const {

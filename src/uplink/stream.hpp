@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "os/scope.hpp"
@@ -31,9 +32,13 @@ class Stream {
   bool has_stored(const Entry& entry) const {
     return has_taken(entry) && !passed_over_.contains(entry.number);
   }
+  // It has said that a power cut would leave it the entry. Only then may the uplink's copy go.
+  bool has_synced(const Entry& entry) const {
+    return has_stored(entry) && !unsynced_.contains(entry.number);
+  }
   // It had everything a moment ago, and is in no trouble.
   bool current() const { return caught_up_ && !troubled(); }
-  // It has everything now, and knows it if the session is over.
+  // It has everything now. If the session is over, it knows that, and has synced everything.
   bool drained() const;
   // It failed or was slow, and has not caught up since. Or it is being left.
   bool troubled() const { return troubled_ || session_.now() < left_until_; }
@@ -57,6 +62,7 @@ class Stream {
   struct Batch {
     protocol::Store request;
     std::vector<uint64_t> entries;
+    std::vector<uint64_t> to_sync;
     uint64_t bytes = 0;
     bool complete = false;  // Nothing was left for the next batch.
   };
@@ -64,6 +70,10 @@ class Stream {
   os::Task<> run();
   Batch next_batch();
   void note_passed_over(const protocol::Store::Reply& reply, const std::vector<uint64_t>& entries);
+  void ask_for_sync(Batch& batch) const;
+  void note_synced(const protocol::Store::Reply& reply, const std::vector<uint64_t>& entries,
+                   os::Time asked_at);
+  void forget_taken();
   void offer_bases_if_due(bool lacks_base);
   bool lacks_anything() const;
   os::Task<> back_off(std::string problem);
@@ -76,6 +86,7 @@ class Stream {
   os::Signal& changed_;
   std::set<uint64_t> taken_;
   std::set<uint64_t> passed_over_;
+  std::map<uint64_t, os::Time> unsynced_;  // Of those, with when each was taken.
   uint64_t boot_ = 0;
   bool caught_up_ = false;
   bool troubled_ = false;

@@ -58,11 +58,14 @@ std::set<std::string> Streams::machines_that(Predicate qualifies) const {
   return machines;
 }
 
-bool Streams::is_safe(const Entry& entry) const {
+bool Streams::has_copies(const Entry& entry, bool (Stream::*has)(const Entry&) const) const {
   const size_t needed = entry.from_client() ? 1 : session_.options.copies;
-  const auto has_it = [&](const Stream& stream) { return stream.has_stored(entry); };
+  const auto has_it = [&](const Stream& stream) { return (stream.*has)(entry); };
   return machines_that(has_it).size() >= needed;
 }
+
+bool Streams::is_safe(const Entry& entry) const { return has_copies(entry, &Stream::has_stored); }
+bool Streams::is_synced(const Entry& entry) const { return has_copies(entry, &Stream::has_synced); }
 
 bool Streams::flowing() const {
   return machines_that(&Stream::current).size() >= session_.options.copies;

@@ -16,6 +16,8 @@ class Streams {
 
   // Whether `copies` machines have the entry; for a client's piece, whether one has.
   bool is_safe(const Entry& entry) const;
+  // Whether as many have synced it.
+  bool is_synced(const Entry& entry) const;
   // Whether `copies` machines are keeping up, or have everything.
   bool flowing() const;
   uint64_t progress() const { return object_sender_.progress(); }
@@ -40,6 +42,7 @@ class Streams {
  private:
   template <typename Predicate>
   std::set<std::string> machines_that(Predicate qualifies) const;
+  bool has_copies(const Entry& entry, bool (Stream::*has)(const Entry&) const) const;
   os::Task<> manage();
   void suspect_laggards();
   void retire_surplus();

@@ -12,6 +12,15 @@ class Streaming : public testing::Test, public TestRig {
  protected:
   std::vector<os::Address> current_holders() { return answer_to(press()).holders; }
 
+  void cut_recorders_power() {
+    recorders.clear();
+    for (const os::Address& address : options.recorders) {
+      universe.storage(machine_of(address)).lose_power(universe.random());
+      universe.storage(machine_of(address)).syncs_hang = false;
+      start_recorder(address);
+    }
+  }
+
   size_t recorders_with(StepRange steps) {
     return std::ranges::count_if(options.recorders, [&](const os::Address& address) {
       return format::plan_window(pieces_on({address}), steps).whole();
@@ -198,6 +207,35 @@ TEST_F(Streaming, FillsInWhatAPowerLossTookFromEveryRecorder) {
     universe.storage(machine_of(address)).lose_power(universe.random());
   play(100s);
   for (const os::Address& address : options.recorders) start_recorder(address);
+  EXPECT_TRUE(end());
+  expect_whole_session();
+}
+
+TEST_F(Streaming, IsNotFinishedUntilItsRecordersHaveSynced) {
+  start_all(3);
+  universe.wires.isolate("room");
+  play(100s);
+  for (const os::Address& address : options.recorders)
+    universe.storage(machine_of(address)).added_to_syncs = 2s;
+  universe.wires.heal();
+  ASSERT_TRUE(end());
+  kill_uplink();
+  cut_recorders_power();
+  universe.run_for(60s);
+  expect_whole_session();
+}
+
+TEST_F(Streaming, KeepsABacklogUntilItsRecordersHaveSynced) {
+  start_all(3);
+  play(5s);
+  universe.wires.isolate("room");
+  play(300s);
+  for (const os::Address& address : options.recorders)
+    universe.storage(machine_of(address)).syncs_hang = true;
+  universe.wires.heal();
+  play(8s);
+  ASSERT_EQ(recorders_with({Step(0), Step(3000)}), 3);
+  cut_recorders_power();
   EXPECT_TRUE(end());
   expect_whole_session();
 }

@@ -58,6 +58,7 @@ void check(const Caller& caller, const protocol::Store& request) {
   check_session(request.session());
   if (request.repair() || request.age_ms() > 0) caller.require(protocol::kServers, "repair");
   for (const Piece& piece : request.pieces()) check_piece(piece);
+  for (const Piece& piece : request.to_sync()) check_piece(piece);
 }
 
 void check(const Caller& caller, const protocol::Keep& request) {

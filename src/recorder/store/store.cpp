@@ -110,6 +110,26 @@ os::Task<Store::Stored> Store::store(protocol::Store request) {
   co_return stored;
 }
 
+// What has been evicted needs no sync, and what has been lost changes the reply's `boot`.
+os::Task<uint32_t> Store::count_synced(SessionId id, std::vector<format::Piece> pieces,
+                                       bool waits) {
+  const StoredSession* session = history.find(id);
+  std::vector<Place> unsynced;
+  const auto add = [&](const Resident& record) {
+    if (record.placed() && !record.synced()) unsynced.push_back(record.place());
+  };
+  if (session != nullptr && !pieces.empty()) add(session->record);
+  for (uint32_t i = 0; session != nullptr && i < pieces.size(); ++i) {
+    if (const StoredPiece* piece = session->find(pieces[i])) {
+      add(*piece);
+      std::ranges::move(piece->pins.unsynced(), std::back_inserter(unsynced));
+    }
+    if (!waits && !unsynced.empty()) co_return i;
+  }
+  co_await volume.sync(std::move(unsynced));
+  co_return pieces.size();
+}
+
 // The log cannot be made again, and a base can, so no base may be why a stream is refused.
 std::vector<Step> Store::pass_over_bases_without_room(protocol::Store& request) {
   std::vector<Step> out_of_reach;

@@ -29,6 +29,8 @@ class Store {
     std::vector<Step> passed_over;
   };
   os::Task<Stored> store(protocol::Store request);
+  // As protocol::Store::Reply::synced.
+  os::Task<uint32_t> count_synced(SessionId id, std::vector<format::Piece> pieces, bool waits);
   os::Task<protocol::Keep::Reply> keep(protocol::Keep request);
   // As in Keep.Reply. Only gateways order copies, so none is on its way while they are all down.
   bool is_settling(bool gateways_are_down) const;
