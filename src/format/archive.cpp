@@ -176,14 +176,25 @@ ArchiveWriter::ArchiveWriter(WriteAt write_at, ArchiveKind kind, const SessionIn
 }
 
 ArchiveWriter::ArchiveWriter(WriteAt write_at, const Archive& recording)
-    : write_at_(std::move(write_at)), size_(recording.intact_bytes()) {
-  for (const auto& [id, place] : recording.objects_) objects_.insert(id);
+    : write_at_(std::move(write_at)),
+      objects_(recording.objects_),
+      size_(recording.intact_bytes()) {}
+
+void ArchiveWriter::forget_if_damaged(const ObjectId& id, const Archive::ReadAt& read_at) {
+  const auto found = objects_.find(id);
+  if (found == objects_.end()) return;
+  const auto [offset, size] = found->second;
+  const uint64_t head = offset - kEntryHeadBytes;
+  if (!is_sealed(read_at(head, kEntryHeadBytes), head) || Object(read_at(offset, size)).id() != id)
+    objects_.erase(found);
 }
 
 void ArchiveWriter::add(const Object& object) {
   if (has(object.id())) return;
+  const Archive::Place place{size_ + kEntryHeadBytes,
+                             static_cast<uint32_t>(object.content().size())};
   append(kObject, object);
-  objects_.insert(object.id());
+  objects_.emplace(object.id(), place);
 }
 
 void ArchiveWriter::add(const Piece& piece) { append(kPiece, Object(piece.SerializeAsString())); }

@@ -4,7 +4,6 @@
 #include <functional>
 #include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "format/archive_name.hpp"
@@ -86,6 +85,8 @@ class ArchiveWriter {
   ArchiveWriter(WriteAt write_at, const Archive& recording);
 
   bool has(const ObjectId& id) const { return objects_.contains(id); }
+  // Reads the object back. If the file no longer has it whole, it counts as not yet added.
+  void forget_if_damaged(const ObjectId& id, const Archive::ReadAt& read_at);
   // Equal objects are stored once.
   void add(const Object& object);
   void add(const Piece& piece);
@@ -100,7 +101,7 @@ class ArchiveWriter {
   void append(uint32_t type, const Object& content);
 
   WriteAt write_at_;
-  std::set<ObjectId> objects_;
+  std::map<ObjectId, Archive::Place> objects_;
   uint64_t size_ = 0;
 };
 

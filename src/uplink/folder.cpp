@@ -97,7 +97,7 @@ void Folder::sample_end() {
 // Someone has emptied it, or put an earlier copy in its place. If that met a write, the file has
 // its size again, and a hole.
 bool Folder::has_lost_contents() const {
-  return file_->size() < archive_->size() ||
+  return file_->size() < archive_->size() || file_->read(0, start_.size()) != start_ ||
          std::ranges::any_of(
              samples_,
              [this](const auto& sample) {
@@ -114,15 +114,16 @@ format::Archive Folder::read() const {
 void Folder::resume(const format::SessionInfo& session) {
   const auto write = std::bind_front(&os::File::write, file_);
   const format::ArchiveWriter start(write, format::ArchiveKind::kRecording, session);
+  start_ = file_->read(0, start.size());
   const format::Archive recording = read();
   archive_.emplace(write, recording);
   for (const format::Hold& hold : recording.holds()) holds_.emplace(hold.id());
 }
 
 template <typename Request>
-typename Request::Reply Folder::take_objects(
-    const Request& request, const format::SessionInfo& session,
-    const google::protobuf::RepeatedPtrField<format::Piece>& pieces) {
+typename Request::Reply Folder::take_objects(const Request& request,
+                                             const format::SessionInfo& session,
+                                             const Pieces& pieces) {
   require_sound_disk();
   if (file_->is_removed()) open_by_name();
   if (archive_ && has_lost_contents()) forget_contents();
@@ -134,12 +135,24 @@ typename Request::Reply Folder::take_objects(
   for (const Bytes& content : request.objects()) archive_->add(format::Object(content));
   sample_end();
   typename Request::Reply reply;
+  list_missing(pieces, *reply.mutable_missing());
+  return reply;
+}
+
+void Folder::list_missing(const Pieces& pieces, Ids& missing) const {
   for (const format::Piece& piece : pieces) {
     for (const Bytes& id : piece.objects()) {
-      if (!archive_->has(ObjectId(id))) reply.add_missing(id);
+      if (!archive_->has(ObjectId(id))) *missing.Add() = id;
     }
   }
-  return reply;
+}
+
+// The file is the mark's only copy, and anyone may have written to it.
+void Folder::forget_damaged(const Pieces& pieces) {
+  const format::Archive::ReadAt read_at = std::bind_front(&os::File::read, file_);
+  for (const format::Piece& piece : pieces) {
+    for (const Bytes& id : piece.objects()) archive_->forget_if_damaged(ObjectId(id), read_at);
+  }
 }
 
 // After a failed sync the bytes may be gone, whatever a later one says.
@@ -167,6 +180,9 @@ os::Task<Keep::Reply> Folder::keep(Keep request) {
   const format::Hold& hold = request.hold();
   Keep::Reply reply = take_objects(request, hold.session(), hold.pieces());
   reply.set_answer(Keep::Reply::MISSING);
+  if (!reply.missing().empty()) co_return reply;
+  forget_damaged(hold.pieces());
+  list_missing(hold.pieces(), *reply.mutable_missing());
   if (!reply.missing().empty()) co_return reply;
 
   if (!holds_.contains(HoldId(hold.id()))) archive_->add(hold);

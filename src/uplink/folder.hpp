@@ -27,6 +27,9 @@ class Folder : os::Network {
   UplinkOptions options() const;
 
  private:
+  using Pieces = google::protobuf::RepeatedPtrField<format::Piece>;
+  using Ids = google::protobuf::RepeatedPtrField<Bytes>;
+
   os::Task<Bytes> call(os::Address to, Bytes request, os::Duration timeout, os::Lane lane) override;
   std::unique_ptr<os::Listener> listen(const os::Address& address, os::Service& service) override;
 
@@ -37,9 +40,10 @@ class Folder : os::Network {
   format::Archive read() const;
   void resume(const format::SessionInfo& session);
   template <typename Request>
-  typename Request::Reply take_objects(
-      const Request& request, const format::SessionInfo& session,
-      const google::protobuf::RepeatedPtrField<format::Piece>& pieces);
+  typename Request::Reply take_objects(const Request& request, const format::SessionInfo& session,
+                                       const Pieces& pieces);
+  void list_missing(const Pieces& pieces, Ids& missing) const;
+  void forget_damaged(const Pieces& pieces);
   os::Task<> sync();
   os::Task<protocol::Store::Reply> store(protocol::Store request);
   os::Task<protocol::Keep::Reply> keep(protocol::Keep request);
@@ -50,6 +54,7 @@ class Folder : os::Network {
   std::shared_ptr<os::File> file_;
   std::optional<format::ArchiveWriter> archive_;
   std::set<HoldId> holds_;
+  Bytes start_;                        // The header and the session.
   std::map<uint64_t, Bytes> samples_;  // Of the latest writes, by offset.
   bool sync_failed_ = false;
   os::Service* service_ = nullptr;

@@ -123,3 +123,18 @@ def test_a_press_is_not_saved_to_a_file_that_was_removed(serve):
     server.save()
     server.finish()
     server.expect_identical()
+
+
+@pytest.mark.parametrize("place", ["object", "header"])
+def test_a_hole_in_the_file_is_mended_before_a_press_is_saved(serve, tmp_path, place):
+    server, level = serve(), os.urandom(200_000)
+    (tmp_path / "level").write_bytes(level)
+    server.step(f"read {tmp_path}/level")
+    server.save()
+    with open(server.file, "r+b") as file:
+        file.seek(file.read().index(level[50_000:50_032]) if place == "object" else 0)
+        file.write(bytes(32))
+    server.do("play", 10)
+    server.save()
+    server.finish()
+    server.expect_identical("--from", 0)
