@@ -22,7 +22,12 @@ int main(int argc, char** argv) try {
     }
   }
 
-  room.mark({.client = 1, .step = room.step_number(), .lead_steps = 150, .note = "it looks odd"});
+  // A real client says which step and session it saw, since it may have outlived an earlier room.
+  room.mark({.client = 1,
+             .step = room.step_number(),
+             .lead_steps = 150,
+             .note = "it looks odd",
+             .session = room.session()});
   std::optional<tickrec::Room::Answer> answer;
   while (!(answer = room.next_answer())) {
     pollfd readable{room.answer_fd(), POLLIN, 0};

@@ -148,6 +148,10 @@ typedef struct tickrec_answer {
 // it is past a limit or names a step to come, or if its tester has as many presses pending as there
 // are places left of 1,024. Show the tester why. Any thread; never waits.
 bool tickrec_room_mark(tickrec_room* room, const tickrec_press* press);
+// The same, for a press that says which tickrec_room_session() its tester was looking at. It fails
+// if that was another room's, whose steps had the same numbers. NULL or "" is not checked.
+bool tickrec_room_mark_in_session(tickrec_room* room, const char* session,
+                                  const tickrec_press* press);
 // Takes one answer, if there is one. Any thread; never waits.
 bool tickrec_room_next_answer(tickrec_room* room, tickrec_answer* answer);
 // Readable when an answer may be waiting, for poll or epoll. Then call tickrec_room_next_answer

@@ -61,6 +61,7 @@ class Room {
     std::string note;
     std::string tester;
     std::vector<std::string> tags;
+    std::string session;  // The one that the tester was looking at. Another room's is refused.
   };
 
   using Answer = tickrec_answer;
@@ -105,7 +106,7 @@ class Room {
     const tickrec_press plain{press.client,     press.number,       press.step,
                               press.lead_steps, press.note.c_str(), press.tester.c_str(),
                               tags.data(),      tags.size()};
-    check(tickrec_room_mark(get(), &plain));
+    check(tickrec_room_mark_in_session(get(), press.session.c_str(), &plain));
   }
 
   std::optional<Answer> next_answer() {

@@ -1,5 +1,5 @@
 # A press from the playable client was saved in the room's next session
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester, in Chromium.
 
@@ -17,3 +17,5 @@ Kind: verdict. State: partly fixed.
 
 **A second reading.** A model that did not write this agrees, for today's `mark`, which is given a client and a step. Any test that wanted the stale press refused would contradict one that wants the true press saved, so there is none.
 A delay after each join only moves the edge, and refuses true presses. Steps that start at random would tell, but games and files count from 0. A `mark` that required the session would end it, at the price of a change to every game's protocol.
+
+**The SDK's part.** A press can now name its session, and `mark` refuses another's. In C that is a new function, since a longer `tickrec_press` would break built servers. A press that names this session skips the guess from visits. A game that names none is as before. The test is `test_server_habits.py::test_a_press_that_names_another_session_is_refused`.

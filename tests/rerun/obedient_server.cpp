@@ -140,7 +140,8 @@ std::string obey(const Words& words) {
     room->mark({.client = 1,
                 .number = number(words[1]),
                 .step = room->step_number(),
-                .lead_steps = static_cast<uint32_t>(number(words[2]))});
+                .lead_steps = static_cast<uint32_t>(number(words[2])),
+                .session = words.size() > 3 ? words[3] : ""});
   }
   if (order == "answer") return next_answer(milliseconds(number(words[1])));
   if (order == "describe") return describe();

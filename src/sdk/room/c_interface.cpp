@@ -95,7 +95,12 @@ const tickrec_room_message* tickrec_room_messages(const tickrec_room* room, size
 }
 
 bool tickrec_room_mark(tickrec_room* room, const tickrec_press* press) {
-  return succeeds([&] { room->mark(*press); });
+  return tickrec_room_mark_in_session(room, nullptr, press);
+}
+
+bool tickrec_room_mark_in_session(tickrec_room* room, const char* session,
+                                  const tickrec_press* press) {
+  return succeeds([&] { room->mark(*press, session != nullptr ? session : ""); });
 }
 
 bool tickrec_room_next_answer(tickrec_room* room, tickrec_answer* answer) {

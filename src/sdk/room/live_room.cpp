@@ -289,15 +289,20 @@ shared_memory::RoomEnd* LiveRoom::link() const {
   return recording() != nullptr && recording_->is_kept() ? &recording_->link() : nullptr;
 }
 
-void LiveRoom::mark(const tickrec_press& press) {
+void LiveRoom::mark(const tickrec_press& press, std::string_view seen) {
   require_own();
   if (link() == nullptr) fail(Cause::kRefused, "this room is not recorded, so it cannot be marked");
+  if (!seen.empty() && seen != session_) {
+    fail(Cause::kRefused,
+         "the step that you saw was another room's; to mark it, use: tickrec mark {} --step {}",
+         printable(seen.substr(0, session_.size())), press.step);
+  }
   const shared_memory::SessionStart& start = recording_->start();
   if (const StepRange run{start.first_step, step_}; !run.contains(Step(press.step))) {
     fail(Cause::kInvalid, "step {} cannot be marked: this room has run {}", press.step, run);
   }
   // A client that has yet to see any step names the first.
-  if (Step(press.step) > start.first_step &&
+  if (seen.empty() && Step(press.step) > start.first_step &&
       !visits_.may_have_seen(press.client, Step(press.step), start.steps_per_second)) {
     fail(Cause::kRefused,
          "you joined this room after its step {0}, so the step that you saw was an earlier room's; "

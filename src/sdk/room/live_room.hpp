@@ -28,7 +28,8 @@ class LiveRoom {
   Step step_number() const { return step_; }
   const std::string& session() const { return session_; }
   const char* obstacle() const { return game_.obstacle(); }
-  void mark(const tickrec_press& press);
+  // `seen` is the session that the tester was looking at, or empty if the game does not say.
+  void mark(const tickrec_press& press, std::string_view seen);
   // A forked child has this object, but neither the world nor the threads. What it shares with the
   // uplink is still its parent's, so it must neither use the room nor destroy it.
   bool is_inherited() const { return getpid() != opened_by_; }

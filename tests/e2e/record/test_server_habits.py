@@ -318,3 +318,11 @@ def test_a_core_dump_leaves_out_what_is_shared_with_the_uplink(serve):
     mappings = Path(f"/proc/{serve().process.pid}/smaps").read_text()
     flags = mappings.split("tickrec-link")[1].split("VmFlags:")[1].splitlines()[0]
     assert "dd" in flags.split()
+
+
+def test_a_press_that_names_another_session_is_refused(serve):
+    earlier, server = serve(), serve()
+    server.do("play", 10)
+    assert f"tickrec mark {earlier.session} --step 10" in server.ask("press", 1, 0, earlier.session)
+    server.do("press", 1, 0, server.session)
+    assert server.answer()[0] == "saved"
