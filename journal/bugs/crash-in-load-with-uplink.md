@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** A crashing room may take up to a minute to end on a slow disk. On a disk that hangs it still takes a second.
 
-**Test.** `Rescue.AnEndingRoomWaitsForAWriterThatIsStillWorking` and `TwoFiles.SayThatACrashedStepIsCutShortUnlessTheyHaveItsEnd`. No test yet plays a cut step to its `inconclusive` verdict.
+**Test.** `Rescue.AnEndingRoomWaitsForAWriterThatIsStillWorking` and `TwoFiles.SayThatACrashedStepIsCutShortUnlessTheyHaveItsEnd`. `test_stalls.py` plays cut steps to their `inconclusive` verdict.

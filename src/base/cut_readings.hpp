@@ -15,12 +15,29 @@ inline void note_cut_short(Bytes& readings) {
   append_reading(readings, {.kind = ReadingKind::kFact, .path = kCutShortSubject});
 }
 
+// For a step whose readings cannot be kept.
+inline Bytes cut_to_clock(BytesView readings) {
+  Bytes cut = clock_after(readings, 0);
+  note_cut_short(cut);
+  return cut;
+}
+
 inline bool says_cut_short(const Reading& reading) {
   return reading.kind == ReadingKind::kFact && reading.path == kCutShortSubject;
 }
 
 inline bool is_cut_short(BytesView readings) {
   return std::ranges::any_of(unpack_readings(readings), says_cut_short);
+}
+
+// Orders the records of one running step. Bytes alone would not: what a step has read ahead and not
+// used is taken back.
+inline std::pair<size_t, size_t> progress_of(BytesView readings) {
+  std::vector<Reading> asked = unpack_readings(readings);
+  std::erase_if(asked, says_cut_short);
+  size_t bytes = 0;
+  for (const Reading& reading : asked) bytes += reading.answer.size();
+  return {asked.size(), bytes};
 }
 
 }  // namespace tickrec

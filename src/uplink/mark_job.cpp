@@ -24,6 +24,8 @@ constexpr os::Duration kSlowAnswer = 500ms;
 constexpr os::Duration kLateShortcutWait = 10s;
 // A press that takes longer is probably cut off, and gains nothing if others pause for it.
 constexpr os::Duration kLongestAwaited = 10s;
+// Recorders that have been silent for longer than this are taken to be lost.
+constexpr os::Duration kLongestHolderWait = 10min;
 // The log ends a run this often by itself.
 constexpr os::Duration kRunInterval = 1s;
 // Clients upload their frames every two seconds.
@@ -99,6 +101,7 @@ void MarkJob::add_wants(Wants& wants) const {
 os::Task<> MarkJob::acknowledge() {
   if (!record_.has_attempt()) {
     co_await wait_for_history();
+    co_await wait_for_holders_of_step();
     co_await recall_distant_past();
     co_await find_shortcut(0s);
   }
@@ -167,6 +170,23 @@ os::Task<> MarkJob::wait_for_history() {
   packed_ = session_.now();
   context_.pool.hurry();
   while (!context_.pool.ready()) co_await context_.pool.changed().wait();
+}
+
+// A step that has left the spool is only on the recorders that had it. While as many are silent as
+// it has copies, nothing shows that it was evicted, so the press waits.
+os::Task<> MarkJob::wait_for_holders_of_step() {
+  const std::vector<StepRange> resident = context_.history.resident_stretches();
+  if (resident.empty() || step() >= resident.front().first) co_return;
+  std::vector<Piece> found = context_.history.pieces({Piece::BUILD});
+  const TakeRecalled take = [&](const protocol::ListPieces::Reply& listed) {
+    found.insert(found.end(), listed.pieces().begin(), listed.pieces().end());
+    return format::plan_window(found, {step(), step()}).whole();
+  };
+  while (session_.now() < started_ + kLongestHolderWait) {
+    const size_t silent = co_await recall(context_, record_, take);
+    if (silent < session_.options.copies) co_return;
+    co_await os::sleep(session_.loop(), kRecallWait);
+  }
 }
 
 os::Task<> MarkJob::recall_distant_past() {

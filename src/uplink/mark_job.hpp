@@ -35,6 +35,7 @@ class MarkJob {
   os::Task<> acknowledge();
   bool must_put_off(const protocol::HoldResult& result) const;
   os::Task<> wait_for_history();
+  os::Task<> wait_for_holders_of_step();
   os::Task<> recall_distant_past();
   os::Task<> find_shortcut(os::Duration wait);
   std::optional<format::Hold> draft_window();

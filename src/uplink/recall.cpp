@@ -4,8 +4,8 @@
 
 namespace tickrec::uplink {
 
-os::Task<> recall(MarkContext& context, const SpooledMark& mark, TakeRecalled take,
-                  os::Duration wait) {
+os::Task<size_t> recall(MarkContext& context, const SpooledMark& mark, TakeRecalled take,
+                        os::Duration wait) {
   const LiveSession& session = context.session;
   protocol::ListPieces request;
   request.set_session(session.info.id());
@@ -15,9 +15,12 @@ os::Task<> recall(MarkContext& context, const SpooledMark& mark, TakeRecalled ta
   os::Group<os::Address, protocol::ListPieces::Reply> calls(session.loop());
   for (const os::Address& to : context.pool.used())
     calls.add(to, protocol::call(session.host, to, request, wait));
+  size_t silent = 0;
   while (auto listed = co_await calls.next()) {
-    if (listed->outcome && take(*listed->outcome)) break;
+    silent += listed->outcome ? 0 : 1;
+    if (listed->outcome && take(*listed->outcome)) co_return 0;
   }
+  co_return silent;
 }
 
 }  // namespace tickrec::uplink

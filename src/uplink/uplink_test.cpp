@@ -240,6 +240,20 @@ TEST_F(Streaming, KeepsABacklogUntilItsRecordersHaveSynced) {
   expect_whole_session();
 }
 
+TEST_F(Streaming, APressOfAnOldStepWaitsForTheRecordersThatHaveIt) {
+  start_all(6);
+  play(400s);
+  const std::vector<os::Address> holders = current_holders();
+  for (const os::Address& address : holders) universe.wires.isolate(machine_of(address));
+  play(20s);
+  const MarkId mark = press_at(Step(1000));
+  play(60s);
+  EXPECT_FALSE(answers.contains(mark));
+  universe.wires.heal();
+  EXPECT_EQ(answer_to(mark, 60s).outcome, Outcome::kSaved);
+  expect_saved(mark);
+}
+
 TEST_F(Streaming, TenMinutesCutOffLoseNothing) {
   start_all(8);
   play(50s);

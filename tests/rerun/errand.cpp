@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstdio>
 #include <cstdlib>
+#include <random>
 #include <string>
 #include <tickrec/game.hpp>
 #include <tickrec/jobs.hpp>
@@ -37,6 +38,19 @@ struct Errand {
     while (const size_t size = std::fread(buffer.data(), 1, buffer.size(), file))
       sum = sum * 31 + buffer[size / 2];
     std::fclose(file);
+  }
+
+  // It is slow only while that file is there.
+  void draw_slowly(const std::string& path) {
+    sum += std::random_device()();
+    const tickrec::OutsideWorld outside;
+    if (access(path.c_str(), F_OK) == 0) usleep(50'000);
+  }
+
+  // Reads its start, and leaves it open.
+  void skim(const std::string& path) {
+    FILE* const file = std::fopen(path.c_str(), "rb");
+    for (int count = 0; count < 300'000; ++count) sum += std::fgetc(file);
   }
 
   // On a thread that helps the tick thread.
@@ -82,6 +96,8 @@ struct Errand {
     if (order == "peek") sum += peek();
     if (order == "dig") sum += swap_deep_in_stack(sum | 1);
     if (order.starts_with("read ")) read(rest);
+    while (order.starts_with("draw ")) draw_slowly(rest);
+    if (order.starts_with("skim ")) skim(rest);
     if (order.starts_with("wait ")) wait_at(rest);
     if (order.starts_with("toil ")) toil(std::stoul(rest));
     if (order == "rewrite") {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/cut_readings.hpp"
 #include "base/limits.hpp"
 #include "format/log.hpp"
 #include "format/stored_readings.hpp"
@@ -35,13 +36,13 @@ size_t furthest_of(const std::vector<StepRecord>& records, const auto& load) {
       records, [](const StepRecord& record) { return record.messages.has_value(); });
   if (finished != records.end()) return finished - records.begin();
   if (records.size() == 1) return 0;
-  std::vector<size_t> sizes;
+  std::vector<std::pair<size_t, size_t>> progress;
   for (const StepRecord& record : records) {
     Bytes readings = record.readings;
     load(readings);
-    sizes.push_back(readings.size());
+    progress.push_back(progress_of(readings));
   }
-  return std::ranges::max_element(sizes) - sizes.begin();
+  return std::ranges::max_element(progress) - progress.begin();
 }
 
 }  // namespace

@@ -56,8 +56,8 @@ Report run_steps(Recording& recording, const Trial& trial, StageTimes& stage_tim
     report.outlived_live_room = last == nullptr || !is_cut_short(last->readings);
     if (!report.outlived_live_room && !report.doubt) {
       report.doubt = {Doubt::Kind::kUnhashed,
-                      fmt::format("step {} cannot be played to its failure, since the room was "
-                                  "killed before it had saved all that the step read.",
+                      fmt::format("step {} cannot be played to its failure, since its record ends "
+                                  "before all that the step read.",
                                   trial.steps.last),
                       fmt::format("Leave that step out with --to {}.", finished.steps.last)};
     }

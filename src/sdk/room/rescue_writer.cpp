@@ -7,6 +7,7 @@
 
 #include <mutex>
 
+#include "base/cut_readings.hpp"
 #include "base/log.hpp"
 
 namespace tickrec::room {
@@ -17,6 +18,10 @@ using namespace std::chrono_literals;
 // A usual room fills this in seconds, so most of it is dropped before the kernel writes it out.
 constexpr uint64_t kFileBytes = 256 * limits::kKiB;
 constexpr uint64_t kUncheckedBytes = 4 * kFileBytes;
+// The disk is the machine's, so even the step that crashed a room leaves this much of it.
+constexpr uint64_t kLeastFreeBytes = 16 * limits::kMiB;
+// Copies of a step that is still running must leave room for its last, which is larger.
+constexpr uint64_t kSpareForRunningStep = 8;
 // For the room's counts, and for what a step that hangs has read.
 constexpr capture::Duration kLongestRest = 1s;
 constexpr capture::Duration kLongestWatch = 50ms;
@@ -94,9 +99,9 @@ void RescueWriter::look() try {
 }
 
 void RescueWriter::write_news() {
-  const bool has_failed = shared_memory::RescueState{shared_.state_if_gone()}.tells_of_failure();
+  has_failed_ = shared_memory::RescueState{shared_.state_if_gone()}.tells_of_failure();
   // How it failed goes first, since its step may have read a whole level.
-  if (has_failed && file_bytes_ > 0) {
+  if (has_failed_ && file_bytes_ > 0) {
     add_presses_and_state();
     write_out();
   }
@@ -107,7 +112,7 @@ void RescueWriter::write_news() {
     add_presses_and_state();
     write_out();
   } while (steps_.has_settled_next());
-  if (has_failed) {
+  if (has_failed_) {
     add_steps();  // The last may have come after a full batch.
     shared_memory::append_rescue_end(unwritten_, states_);
     write_out();
@@ -116,7 +121,7 @@ void RescueWriter::write_news() {
 }
 
 void RescueWriter::write_out() {
-  require_room();
+  if (!has_room(0, kLeastFreeBytes / 2)) fail(Cause::kDiskFull, "the disk is nearly full");
   for (BytesView left = unwritten_; !left.empty();) {
     const ssize_t count =
         pwrite(files_[0].get(), left.data(), left.size(), static_cast<off_t>(file_bytes_));
@@ -127,14 +132,32 @@ void RescueWriter::write_out() {
   unwritten_.clear();
 }
 
-// The disk is the machine's. A log that outgrows its usual size leaves as much free as it takes.
-void RescueWriter::require_room() const {
+// Whether the disk would have `spare_bytes` left after that much more. A usual log is not checked.
+bool RescueWriter::has_room(uint64_t bytes, uint64_t spare_bytes) const {
+  bytes += unwritten_.size();
   struct statvfs disk{};
-  if (file_bytes_ + unwritten_.size() <= kUncheckedBytes || fstatvfs(files_[0].get(), &disk) != 0)
-    return;
-  const uint64_t other_bytes = std::max<off_t>(0, lseek(files_[1].get(), 0, SEEK_END));
-  if (disk.f_bavail * disk.f_frsize < other_bytes + file_bytes_ + 2 * unwritten_.size())
-    fail(Cause::kDiskFull, "the disk is nearly full");
+  return file_bytes_ + bytes <= kUncheckedBytes || fstatvfs(files_[0].get(), &disk) != 0 ||
+         disk.f_bavail * disk.f_frsize >= bytes + spare_bytes;
+}
+
+// A step that does not fit loses its readings, and costs the log nothing else. While the room goes
+// on, the log leaves as much of the disk free as it takes.
+void RescueWriter::add_step(shared_memory::StepReader::Peeked& step, bool is_final) {
+  Bytes& readings = step.record.readings;
+  const uint64_t bytes = readings.size();
+  bool is_dropped = step.is_dropped;
+  if (bytes > kUncheckedBytes && !is_dropped) {
+    const uint64_t logged = file_bytes_ + std::max<off_t>(0, lseek(files_[1].get(), 0, SEEK_END));
+    if (!is_final && !has_failed_ && !has_room(bytes, logged + kSpareForRunningStep * bytes))
+      return;
+    is_dropped = !has_room(bytes, kLeastFreeBytes + (has_failed_ ? 0 : logged + bytes));
+    if (is_dropped) {
+      log::warning("the rescue log lacks what a step read", "step", step.record.step, "why",
+                   "the disk is nearly full");
+    }
+  }
+  if (is_dropped) readings = clock_after(readings, 0);
+  shared_memory::append_rescue_step(unwritten_, step.record, is_final, is_dropped, ++records_);
 }
 
 // A log that has stopped would later be taken for the room's end.
@@ -172,9 +195,9 @@ void RescueWriter::add_steps() {
     }
     if (!next) return;
     const bool is_final = shared_.take_posted_hash(*next);
-    const std::pair progress(next->record.step, next->record.readings.size());
-    if (is_final || std::exchange(running_, progress) != progress)
-      shared_memory::append_rescue_step(unwritten_, next->record, is_final, next->is_dropped);
+    const std::tuple progress(next->record.step, next->record.readings.size(), next->is_dropped,
+                              has_failed_);
+    if (is_final || std::exchange(running_, progress) != progress) add_step(*next, is_final);
     if (!is_final) return;
     steps_.go_to(ahead.place());
   }

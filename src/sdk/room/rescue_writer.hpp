@@ -22,7 +22,8 @@ class RescueWriter {
   void look();
   void write_news();
   void write_out();
-  void require_room() const;
+  bool has_room(uint64_t bytes, uint64_t spare_bytes) const;
+  void add_step(shared_memory::StepReader::Peeked& step, bool is_final);
   void clear();
   void begin_other_file();
   void add_steps();
@@ -36,10 +37,12 @@ class RescueWriter {
   uint64_t other_file_until_ = 0;  // Its steps lie before this place in the ring.
   Bytes unwritten_;
   shared_memory::StepReader steps_;
-  std::optional<std::pair<Step, size_t>>
-      running_;  // The step last added unfinished, and its bytes.
+  // The step last looked at unfinished: its bytes, whether it was dropped, and has_failed_.
+  std::optional<std::tuple<Step, size_t, bool, bool>> running_;
   std::optional<shared_memory::RescueState> state_;  // As this file has it.
   uint64_t states_ = 0;
+  uint64_t records_ = 0;  // Of steps.
+  bool has_failed_ = false;
   capture::Clock::time_point stats_due_;
   capture::Clock::time_point next_try_;
   std::jthread thread_;

@@ -47,7 +47,8 @@ void append_rescue_start(Bytes& file, const SessionStart& start) {
   append_record(file, Kind::kStart, [&](ByteWriter& out) { out.raw(encode(start)); });
 }
 
-void append_rescue_step(Bytes& file, const StepRecord& record, bool is_final, bool is_dropped) {
+void append_rescue_step(Bytes& file, const StepRecord& record, bool is_final, bool is_dropped,
+                        uint64_t number) {
   append_record(file, Kind::kStep, [&](ByteWriter& out) {
     out.fixed<uint8_t>((is_final ? kFinal : 0) | (is_dropped ? kDropped : 0) |
                        (record.hash ? kHasHash : 0) | (record.messages ? kHasMessages : 0));
@@ -58,6 +59,7 @@ void append_rescue_step(Bytes& file, const StepRecord& record, bool is_final, bo
     if (record.messages) out.fixed(*record.messages);
     out.sized(record.actions);
     out.sized(record.readings);
+    out.fixed(number);
   });
 }
 
@@ -128,11 +130,12 @@ void RescueLog::take_step(ByteReader& in) {
   if ((flags & kHasMessages) != 0) record.messages = in.fixed<MessageDigest>();
   record.actions = in.sized();
   record.readings = in.sized();
+  if (!in.done()) version.number = in.fixed<uint64_t>();
 
   newest_ = std::max(newest_, record.step);
   // The files may be read in either order.
   const auto progress = [](const Version& of) {
-    return std::tuple(of.is_final, of.is_dropped, of.record.readings.size());
+    return std::tuple(of.is_final, of.is_dropped, of.number, of.record.readings.size());
   };
   Version& known = steps_[record.step];
   if (progress(version) >= progress(known)) known = std::move(version);
@@ -168,10 +171,14 @@ std::vector<StepRecord> RescueLog::take_steps() {
   std::vector<StepRecord> records;
   for (auto& [step, version] : std::exchange(steps_, {})) {
     // The end of an earlier step is in the spool, if anywhere.
-    if (version.is_dropped || (!version.is_final && step != ending().step)) continue;
+    if (version.is_final ? version.is_dropped : step != ending().step) continue;
     if (!version.is_final) version.record.messages.reset();
-    if (!version.is_final && state_.tells_of_failure() && ended_state_number_ != state_number_)
+    if (version.is_dropped) {
+      version.record.readings = cut_to_clock(version.record.readings);
+    } else if (!version.is_final && state_.tells_of_failure() &&
+               ended_state_number_ != state_number_) {
       note_cut_short(version.record.readings);
+    }
     records.push_back(std::move(version.record));
   }
   return records;

@@ -26,7 +26,9 @@ struct RescueState {
 // Each adds to the bytes of a file, which must begin with the start.
 void append_rescue_start(Bytes& file, const SessionStart& start);
 // A step may be added again once more is known of it. One that `is_dropped` counts as a gap.
-void append_rescue_step(Bytes& file, const StepRecord& record, bool is_final, bool is_dropped);
+// Of a running step's records, the one with the highest `number` is the latest.
+void append_rescue_step(Bytes& file, const StepRecord& record, bool is_final, bool is_dropped,
+                        uint64_t number = 0);
 void append_rescue_press(Bytes& file, const Press& press);
 // The one with the highest `number` counts.
 void append_rescue_state(Bytes& file, uint64_t number, const RescueState& state,
@@ -56,6 +58,7 @@ class RescueLog {
     StepRecord record;
     bool is_final = false;
     bool is_dropped = false;
+    uint64_t number = 0;
   };
 
   void take_record(BytesView content);

@@ -58,6 +58,18 @@ TEST_F(TwoFiles, SayThatACrashedStepIsCutShortUnlessTheyHaveItsEnd) {
   }
 }
 
+TEST_F(TwoFiles, GiveTheLatestRecordOfARunningStepThoughItIsSmaller) {
+  StepRecord early = begun(3), late = begun(3);
+  append_reading(early.readings, {.kind = ReadingKind::kBytes, .answer = "used, and read ahead"});
+  append_reading(late.readings, {.kind = ReadingKind::kBytes, .answer = "used"});
+  append_rescue_step(older, early, false, false, 1);
+  append_rescue_step(newer, late, false, false, 2);
+  RescueLog log;
+  log.read(newer);
+  log.read(older);
+  EXPECT_EQ(log.take_steps().back().readings, late.readings);
+}
+
 TEST(Rescue, AnEndingRoomWaitsForAWriterThatIsStillWorking) {
   const auto rescue = std::make_unique<Rescue>();
   std::atomic<bool> is_written = false;

@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "base/cut_readings.hpp"
 #include "base/priority.hpp"
 #include "os/offload.hpp"
 #include "sdk/shared_memory/checkpointer.hpp"
@@ -20,6 +21,8 @@ constexpr int kUplinkNiceness = kNicenessBesideSteps + 3;
 constexpr capture::Duration kBacktracePatience = 200ms;
 // For a thread that may only be waiting for a core.
 constexpr capture::Duration kLongBacktracePatience = 3s;
+// A step that has read anything as lately as this may well go on reading.
+constexpr capture::Duration kQuietIfStuck = kHangAfter / 2;
 // A backlog is read in parts, between which the uplink sends, frees and answers.
 constexpr size_t kMostStepsAtOnce = 2048;
 constexpr uint64_t kMostBytesAtOnce = 4 * limits::kMiB;
@@ -80,6 +83,9 @@ class Feed final : public SharedFeed {
     RoomState state = now == Phase::kCrashed ? shared_.state_if_gone() : RoomState{.phase = now};
     state.step = shared_.capture_feed.begun();
     if (now == Phase::kHung) state.backtrace = shared_.backtrace.get();
+    if (const uint64_t written = shared_.steps.written;
+        now == Phase::kRunning && std::exchange(written_, written) != written)
+      written_at_ = capture::Clock::now();
     return state;
   }
 
@@ -96,7 +102,9 @@ class Feed final : public SharedFeed {
         if (!ended) break;
         record.messages.reset();  // The room ended in this step, if only while hashing it.
       }
-      if (!next->is_dropped) records.push_back(std::move(record));
+      // The step in which the room ended stays, so that its mark does not pass for a sound one.
+      if (next->is_dropped && !record.messages) record.readings = cut_to_clock(record.readings);
+      if (!next->is_dropped || !record.messages) records.push_back(std::move(record));
       steps_.advance();
     }
     return records;
@@ -117,7 +125,14 @@ class Feed final : public SharedFeed {
   std::optional<StepRecord> unfinished_step() override {
     StepReader ahead = steps_;
     for (; std::optional<StepReader::Peeked> next = ahead.peek(); ahead.advance()) {
-      if (!next->record.messages) return std::move(next->record);
+      StepRecord& record = next->record;
+      if (record.messages) continue;
+      if (next->is_dropped) {
+        record.readings = cut_to_clock(record.readings);
+      } else if (capture::Clock::now() < written_at_ + kQuietIfStuck) {
+        note_cut_short(record.readings);
+      }
+      return std::move(record);
     }
     return std::nullopt;
   }
@@ -230,6 +245,8 @@ class Feed final : public SharedFeed {
   Fd doorbell_;
   SessionStart start_;
   StepReader steps_;
+  uint64_t written_ = 0;  // The ring's end, and when that last moved.
+  capture::Clock::time_point written_at_;
   std::unordered_set<uint64_t> known_presses_;
   capture::Clock::time_point signalled_;
   Checkpointer checkpointer_;

@@ -264,7 +264,9 @@ def test_no_step_waits_for_a_disk_that_hangs(shared_cluster, tmp_path):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it needs a disk of its own")
-def test_a_level_is_not_copied_to_a_disk_that_it_would_nearly_fill(shared_cluster, tmp_path):
+@pytest.fixture
+def tight_server(shared_cluster, tmp_path):
+    """Its uplink is stopped, and its unsent folder has room for one copy of the file `level`."""
     disk, level = tmp_path / "disk", tmp_path / "level"
     disk.mkdir()
     with open(level, "wb") as file:
@@ -278,8 +280,22 @@ def test_a_level_is_not_copied_to_a_disk_that_it_would_nearly_fill(shared_cluste
         stack.callback(server.close)
         server.do("play", 10)
         server.signal_uplink(signal.SIGSTOP)
-        server.step(f"read {level}")
-        wait_until(lambda: "nearly full" in (tmp_path / "server.log").read_text(), "it says so")
+        yield server
+
+
+def test_a_level_is_not_copied_to_a_disk_that_it_would_nearly_fill(tight_server, tmp_path):
+    tight_server.step(f"read {tmp_path}/level")
+    wait_until(lambda: "nearly full" in (tmp_path / "server.log").read_text(), "it says so")
+
+
+def test_unless_its_step_crashes(shared_cluster, tight_server, tmp_path):
+    tight_server.do("act", f"read {tmp_path}/level")
+    tight_server.begin_step("crash")
+    tight_server.process.wait(PATIENCE_S)
+    kill_both(tight_server)
+    send_unsent(tight_server)
+    crash, = marks_of(shared_cluster, tight_server.session, 1)
+    assert "crashed in step 11" in shared_cluster.tickrec("rerun", crash["id"]).stdout
 
 
 def test_a_live_room_is_left_alone_and_leaves_no_file(shared_cluster, start):

@@ -1,17 +1,24 @@
 """A step stalls for long enough to get a hang's mark, and then goes on."""
 import contextlib
+import json
 import os
 import random
+import signal
 from types import SimpleNamespace
 
 import pytest
 
 from duel import Desk, build, read_output
-from harness import wait_until
+from harness import BIN, run, wait_until
 from obedient import Server, room_environment
 from recordings import wait_until_kept
 
 STALLED = 150
+
+
+def rerun(server):
+    return json.loads(run(BIN / "tickrec", "rerun", server.file, "--json", env=server.env,
+                          code=None).stdout)
 
 
 def marks_of(cluster, origin):
@@ -125,3 +132,46 @@ def test_a_killed_rooms_mark_is_verified_again_when_widened(make_cluster, tmp_pa
     cluster.tickrec("mark", mark, "--before", "40s")
     wait_until(lambda: "proof_steps" in str(cluster.json("show", mark)["edits"]), "it is re-run")
     await_proof()
+
+
+def test_a_hang_that_goes_on_reading_is_not_blamed_on_the_outside(serve, tmp_path):
+    (tmp_path / "brake").touch()
+    server = serve()
+    server.do("play", 10)
+    server.begin_step(f"draw {tmp_path}/brake")
+    wait_until(lambda: b"hung" in server.file.read_bytes(), "the hang is marked")
+    server.process.send_signal(signal.SIGSTOP)
+    (tmp_path / "brake").unlink()
+    report = rerun(server)
+    assert report["verdict"] == "inconclusive" and "record ends" in report["reason"]
+
+
+def test_a_crash_after_more_reading_than_a_step_can_log_is_inconclusive(serve, tmp_path):
+    with open(tmp_path / "level", "wb") as level:
+        level.truncate(520 << 20)
+    server = serve()
+    server.do("play", 10)
+    server.do("act", f"read {tmp_path}/level")
+    server.begin_step("crash")
+    server.wait()
+    report = rerun(server)
+    assert report["verdict"] == "inconclusive" and "step 11 cannot be played" in report["reason"]
+
+
+def test_a_later_record_of_a_step_may_be_smaller(make_cluster, tmp_path):
+    """What the step had read ahead as it stalled is taken back before it crashes."""
+    cluster = make_cluster(recorders=3, gateways=1)
+    pack, more, gate = tmp_path / "pack", tmp_path / "more", tmp_path / "gate"
+    pack.write_bytes(random.Random(1).randbytes(4 << 20))
+    more.write_text("more")
+    os.mkfifo(gate)
+    with contextlib.closing(Server(tmp_path, room_environment(cluster))) as server:
+        server.do("play", 10)
+        for order in (f"skim {pack}", f"wait {gate}", f"read {more}"):
+            server.do("act", order)
+        server.begin_step("crash")
+        wait_until(lambda: marks_of(cluster, "hang"), "the hang is marked")
+        gate.write_text("")
+        gate.unlink()
+        crash, = wait_until(lambda: marks_of(cluster, "crash"), "the crash is marked")
+    assert "crashed in step 11" in cluster.tickrec("rerun", crash).stdout
