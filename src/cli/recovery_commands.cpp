@@ -111,8 +111,8 @@ struct Rebuild {
                result.may_have_lost_changes
                    ? "Gateways give back the edits that it lacks, unless they have restarted: "
                      "leave them running until 'tickrec status' says that the ledger takes "
-                     "changes. Releases, drains and revocations that it lacks must be made again: "
-                     "until then, such a token works."
+                     "changes. Releases and drains that it lacks must be made again, and so must "
+                     "revocations that no gateway has on its disk."
                    : "It has every change that was acknowledged, unless a disk is an old one.",
                is);
     for (const os::Address& keeper : result.silent_keepers)

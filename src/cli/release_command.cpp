@@ -16,6 +16,7 @@ using protocol::SearchMarks;
 using Names = std::span<const std::string>;
 
 constexpr size_t kMarksInRequest = 2000;
+constexpr std::chrono::milliseconds kPurgeMemory = std::chrono::minutes(10);  // A gateway's.
 
 std::string forecast(const ReleaseMarks::Reply& weighed, bool purges) {
   return fmt::format(
@@ -114,7 +115,26 @@ struct Release {
       if (is_binned ? undo || now : undo ? was_just_purged : !summary.has_release())
         marks.push_back(to_hex(summary.mark().id()));
     }
-    return undo ? restore(context, marks) : release(context, marks, found);
+    if (!undo) return release(context, marks, found);
+    const size_t unknown = is_bulk() ? count_unknown_purges(context) : 0;
+    const Exit exit = restore(context, marks);
+    if (unknown == 0) return exit;
+    fmt::print(stderr,
+               "Lately purged, and perhaps among those that match: {}. The gateway has started "
+               "since, and knows no more of them.\n",
+               count_of(unknown));
+    return Exit::kRefused;
+  }
+
+  // No filter can be tried on these, since only a gateway's memory has a purged mark's fields.
+  static size_t count_unknown_purges(Context& context) {
+    protocol::MarkFilter filter;
+    filter.add_states(protocol::MarkSummary::RELEASED);
+    const int64_t since_unix_ms = context.host().loop.unix_ms() - kPurgeMemory.count();
+    return std::ranges::count_if(search_marks(context, filter).marks(), [&](const auto& mark) {
+      return mark.restorable_until_unix_ms() == 0 && mark.mark().session().empty() &&
+             mark.release().unix_ms() > since_unix_ms;
+    });
   }
 
   SearchMarks::Reply search(Context& context) const {

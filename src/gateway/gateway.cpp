@@ -56,6 +56,7 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
       .history_lost = std::bind_front(&HistoryRepairer::replace, &repairer_.history()),
       .token_revoked = [&gatekeeper](const std::string& token_id) { gatekeeper.revoke(token_id); },
       .certificate_revoked = [&host](const Bytes& digest) { host.network.distrust(digest); }};
+  feed_.recall_revocations();
 
   server_.on_upkeep<Inventory>(kServers, std::bind_front(&Gateway::hear, this));
   server_.on<Roster>(kServers, [this](const Caller&, const Roster& request) {

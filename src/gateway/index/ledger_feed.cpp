@@ -59,12 +59,25 @@ void LedgerFeed::recall(LedgerNote note) {
   loaded_lineage_ = note.admitted_by();
   for (const os::Address& address : note.admitted())
     index_.hear_row(ledger::admission_key(address), "");
+  recalled_ = std::move(note);
+}
+
+void LedgerFeed::recall_revocations() {
+  for (const std::string& token : recalled_.revoked_tokens())
+    index_.hear_row(ledger::token_key(token), "");
+  for (const Bytes& certificate : recalled_.revoked_certificates())
+    index_.hear_row(ledger::certificate_key(certificate), "");
+  recalled_.Clear();
 }
 
 LedgerNote LedgerFeed::make_note() const {
   LedgerNote note;
   if (keepers().established()) *note.mutable_keepers() = keepers();
   *note.mutable_witnesses() = witnesses().recorders();
+  note.mutable_revoked_tokens()->Add(index_.revoked_tokens().begin(),
+                                     index_.revoked_tokens().end());
+  note.mutable_revoked_certificates()->Add(index_.revoked_certificates().begin(),
+                                           index_.revoked_certificates().end());
   if (loaded_lineage_.origin() == 0) return note;
   *note.mutable_admitted_by() = loaded_lineage_;
   for (const auto& [address, snapshot] : index_.admitted()) note.add_admitted(address);

@@ -35,6 +35,9 @@ class LedgerFeed {
   // Returns once the index has the effects of this entry. Throws kUnavailable.
   os::Task<> reach(uint64_t entry);
 
+  // Gives the index those of its note. Call it once the index has its watchers.
+  void recall_revocations();
+
   bool is_loaded() const { return follower_.is_loaded(); }
   // Of the ledger that has admitted the index's addresses. 0 if they cannot be vouched for now.
   uint64_t admitting_origin() const;
@@ -83,6 +86,7 @@ class LedgerFeed {
   ledger::Follower follower_;
   ledger::Lineage loaded_lineage_;  // The last that was, even before a restart.
   NoteFile note_file_;
+  LedgerNote recalled_;
   const os::Time started_;
   std::set<os::Address> recalled_witnesses_;  // Until a ledger has been loaded.
   size_t edits_under_way_ = 0;                // Hand-overs of them.

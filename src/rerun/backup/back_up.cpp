@@ -4,6 +4,7 @@
 #include <set>
 #include <unordered_set>
 
+#include "rerun/backup/newer_edits.hpp"
 #include "rerun/source/transfer.hpp"
 
 namespace tickrec::rerun {
@@ -31,14 +32,17 @@ bool has_objects(BackupFolder& folder, const BackedUpMark& mark) {
                              [&](const ObjectId& id) { return folder.objects().has(id); });
 }
 
-// A key keeps its edits in `older` unless `newer` has some: a restore may not have reached it yet.
-std::vector<Fact> merged(const std::vector<Fact>& newer, std::vector<Fact> older) {
-  std::erase_if(older, [&](const Fact& edit) {
-    return std::ranges::count(newer, edit.key(), &Fact::key) > 0;
-  });
-  std::ranges::copy_if(newer, std::back_inserter(older), moves_with_its_mark);
-  std::ranges::stable_sort(older, {}, &Fact::key);
-  return older;
+// A key keeps its edits in the backup while those are the newer: a restore may be yet to come.
+std::vector<Fact> merged(const std::vector<Fact>& in_cluster, const std::vector<Fact>& backed_up) {
+  const auto stays = [&](const Fact& edit) {
+    return is_newer_in_backup(edit.key(), backed_up, in_cluster);
+  };
+  std::vector<Fact> edits;
+  std::ranges::copy_if(backed_up, std::back_inserter(edits), stays);
+  std::ranges::copy_if(in_cluster, std::back_inserter(edits),
+                       [&](const Fact& edit) { return moves_with_its_mark(edit) && !stays(edit); });
+  std::ranges::stable_sort(edits, {}, &Fact::key);
+  return edits;
 }
 
 void copy_objects(Recording& recording, const Hold& hold, ObjectFolder& objects,

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "protocol/change_requests.hpp"
 #include "protocol/hold_maker.hpp"
 #include "protocol/mark_maker.hpp"
+#include "rerun/backup/newer_edits.hpp"
 #include "rerun/source/transfer.hpp"
 
 namespace tickrec::rerun {
@@ -106,20 +106,22 @@ class Restorer {
     cluster_.real.run(protocol::note_saved(cluster_.gateways, order.hold, result.holders));
   }
 
-  // A key that has been set or cleared in this cluster stays as it is.
   void put_edits(const Described& described) {
-    std::map<std::string, std::string> values = latest_values(copy_.edits);
-    for (const format::Fact& edit : described.edits()) values.erase(edit.key());
+    const std::vector<format::Fact> there(described.edits().begin(), described.edits().end());
+    std::map<std::string, std::string> before = latest_values(there);
     protocol::EditMark request;
     request.set_mark(mark_.hex());
-    for (const auto& [key, value] : values) {
-      if (value.empty()) continue;
+    request.set_nonce(nonce_to_restore(mark_, copy_.edits));
+    for (const auto& [key, value] : latest_values(copy_.edits)) {
+      if (value == before[key] || !is_newer_in_backup(key, copy_.edits, there)) continue;
       (*request.mutable_facts())[key] = value;
-      (*request.mutable_was())[key] = "";
+      (*request.mutable_was())[key] = before[key];
     }
     if (request.facts().empty()) return;
-    cluster_.real.run(
-        protocol::ChangeRequests(cluster_.real.host(), cluster_.gateways).send(request));
+    protocol::GetVersion question;
+    question.set_for_marks(true);
+    request.set_version(cluster_.real.run(cluster_.gateways.call(question)).as_of().version());
+    cluster_.real.run(cluster_.gateways.call(request));
     state_.has_changed = true;
   }
 

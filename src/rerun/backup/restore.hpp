@@ -12,8 +12,8 @@ struct RestoreCounts {
   uint64_t released = 0;  // By this cluster, and so left alone.
 };
 
-// Gives the cluster what it lacks of these marks, under their own ids. It changes nothing that the
-// cluster has, so it can be run again after it was cut short.
+// Gives the cluster what it lacks of these marks, under their own ids. It undoes no person's
+// change, so it can be run again after it was cut short.
 RestoreCounts restore(const std::vector<MarkId>& marks, BackupFolder& folder, MarkJobs& jobs);
 
 }  // namespace tickrec::rerun

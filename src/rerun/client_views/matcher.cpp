@@ -79,12 +79,19 @@ class Journeys {
   Journeys(const Frames& frames, const std::map<Step, std::vector<format::SentInput>>& applied,
            Patience patience)
       : late_after_steps_(patience.late_after_steps) {
+    std::set<uint32_t> numbers;
+    Sightings anew;  // A server may apply its last input once more while the next is late.
+    std::optional<InputKey> last;
     for (const auto& [step, inputs] : applied) {
-      for (const format::SentInput& input : inputs)
-        applied_.emplace(std::pair(InputKey(input.sequence, input.digest), step),
-                         Sighting{step, applied_.size()});
+      for (const format::SentInput& input : inputs) {
+        const InputKey key(input.sequence, input.digest);
+        const auto added = applied_.emplace(std::pair(key, step), Sighting{step, applied_.size()});
+        if (std::exchange(last, key) != key) anew.insert(*added);
+        numbers.insert(input.sequence);
+      }
     }
-    sent_ = first_sendings(frames, applied_, patience, origins_);
+    // If a client does not number its inputs, a repeat cannot be told from a new one.
+    sent_ = first_sendings(frames, numbers.size() > 1 ? anew : applied_, patience, origins_);
     std::vector<uint64_t> delays;
     for (const auto& [place, sent] : sent_) {
       const Sighting* arrival = partner(place.first, sent, sent_, applied_);
@@ -136,12 +143,36 @@ class Journeys {
 // Whether some unbroken run of frames starts before `step` and reaches `until`.
 bool recorded_through(const Frames& frames, Step step, Step until) {
   bool started_before = false;
+  bool has_received = false;
+  bool is_ahead = false;  // Its screen is so far behind that the step's messages came before it.
   for (const auto& [number, frame] : frames) {
-    if (!frames.contains(number - 1)) started_before = false;
+    if (!frames.contains(number - 1)) started_before = has_received = is_ahead = false;
+    if (!frame.received.empty() && !std::exchange(has_received, true))
+      is_ahead = frame.shown < step && frame.received.front().step >= step;
     started_before |= frame.shown < step;
-    if (started_before && frame.shown >= until) return true;
+    if (started_before && !is_ahead && frame.shown >= until) return true;
   }
   return false;
+}
+
+// How far the room may have come while the screen showed `step`, since a screen can stand still or
+// lag while the network goes on.
+Step reached_while_showing(const Frames& frames, Step step) {
+  Step heard = step;
+  Step reached = step;
+  uint64_t showing = 0;
+  bool has_moved_on = true;
+  for (const auto& [number, frame] : frames) {
+    for (const format::ReceivedMessage& message : frame.received)
+      heard = std::max(heard, message.step);
+    if (frame.shown == step) {
+      reached = std::max({reached, heard, step + showing++});
+      has_moved_on = false;
+    } else if (!std::exchange(has_moved_on, true) && showing > 1) {
+      reached = std::max(reached, frame.shown);
+    }
+  }
+  return reached;
 }
 
 void match_screen(const Frames& frames, Step step, ClientView& view) {
@@ -219,19 +250,20 @@ std::vector<ClientView> Matcher::views(Step step,
   return views;
 }
 
-bool Matcher::logged_after(Step step) const {
-  const auto logged = std::distance(logged_.upper_bound(step),
-                                    logged_.upper_bound(step + patience_.lost_after_steps));
-  return std::cmp_equal(logged, patience_.lost_after_steps);
+bool Matcher::logged_after(Step step, Step reached) const {
+  const Step last = reached + patience_.lost_after_steps;
+  return std::cmp_equal(std::distance(logged_.upper_bound(step), logged_.upper_bound(last)),
+                        last - step);
 }
 
 void Matcher::match_inputs(const Client& client, Step step, ClientView& view) const {
   const Journeys journeys(client.frames, client.applied, patience_);
+  const Step reached = reached_while_showing(client.frames, step);
   for (const auto& [number, frame] : client.frames) {
     if (frame.shown != step) continue;
     for (const format::SentInput& sent : frame.sent) {
       Input& input = view.sent.emplace_back(journeys.sent_seeing(step, sent));
-      if (!input.applied_at && logged_after(step)) input.fate = Fate::kLost;
+      if (!input.applied_at && logged_after(step, reached)) input.fate = Fate::kLost;
     }
   }
   const auto applied = client.applied.find(step);

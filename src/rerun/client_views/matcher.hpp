@@ -92,7 +92,8 @@ class Matcher {
     bool is_included = false;
   };
 
-  bool logged_after(Step step) const;
+  // From `step` until long enough after `reached`.
+  bool logged_after(Step step, Step reached) const;
   void match_inputs(const Client& client, Step step, ClientView& view) const;
 
   Patience patience_;

@@ -89,6 +89,27 @@ TEST(Matcher, AnInputThatIsSentAgainIsOneInput) {
   EXPECT_THAT(view.applied, ElementsAre(Input{98, Step(97), Step(100), Fate::kArrived}));
 }
 
+TEST(Matcher, AnInputThatIsAlsoAppliedAgainIsOneInput) {
+  Play play = Play{.up = usually(4, 101, std::nullopt)}.run();
+  append_action(play.log[105].actions, {0, kClient, 101, "fire"});
+  for (const size_t again : {101, 102}) play.frames[again].sent.push_back(play.frames[100].sent[0]);
+  EXPECT_THAT(play.view(100).sent, ElementsAre(Input{101, Step(100), Step(104), Fate::kArrived}));
+}
+
+TEST(Matcher, InputsOfAScreenThatStandsStillAreNotLostForComingPastTheLog) {
+  Play play = Play().run();
+  for (size_t frame = 100; frame < 350; ++frame) play.frames[frame].shown = Step(100);
+  play.log.erase(play.log.find(300), play.log.end());
+  EXPECT_EQ(play.view(100).sent.back().fate, Fate::kUnknown);
+}
+
+TEST(Matcher, AMessageThatCameLongBeforeItsStepWasShownIsNotLost) {
+  Play play = Play().run();
+  play.frames.erase(play.frames.begin(), play.frames.begin() + 150);
+  for (format::Frame& frame : play.frames) frame.shown = frame.shown - 100;
+  EXPECT_EQ(play.view(100).messages.at(0).fate, Fate::kUnknown);
+}
+
 TEST(Matcher, InputsWhoseSequenceNumbersWrapRoundAreNotOne) {
   for (const uint32_t numbers : {1, 64}) {
     Play play = Play().run();

@@ -207,3 +207,10 @@ def test_metrics_name_every_recorder(cluster):
     assert sum(line.startswith("tickrec_recorder_budget_bytes{") for line in lines) == 5
     assert "# TYPE tickrec_repairs_done_total counter" in lines
     assert 'tickrec_marks{state="lost"} 0' in lines
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md describes it")
+def test_a_route_has_every_field_of_show(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    [mark] = Recorded(cluster, 100, steps=200).marks
+    assert cluster.json("show", mark).keys() <= Client(cluster).json("GET", f"marks/{mark}").keys()

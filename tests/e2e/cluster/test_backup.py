@@ -3,6 +3,7 @@ import fcntl
 import re
 import shutil
 import signal
+import time
 
 import pytest
 
@@ -262,6 +263,32 @@ def test_a_mark_that_is_short_of_a_copy_is_not_restored_again(make_cluster, fold
     wait_until(lambda: not all(each["up"] for each in cluster.json("status", code=None)["recorders"]
                                ), "the gateway misses it")
     assert counts(recover(cluster, folder)) == {"present": 1}
+
+
+def test_the_newer_of_two_backups_wins_and_no_persons_edit_is_undone(make_small, folder, tmp_path):
+    old, new, nightly = make_small(), make_small(), tmp_path / "nightly"
+    mark, = record(old, 100)
+    old.tickrec("edit", mark, "--status=open", "--owner=ana", "--ticket=T-1")
+    back_up(old, folder)
+    old.tickrec("edit", mark, "--status=fixed", "--owner", "", "--ticket=T-2")
+    back_up(old, nightly)
+    recover(new, folder)
+    new.tickrec("edit", mark, "--ticket=T-3")
+    back_up(new, nightly)
+    for each in nightly, folder:
+        recover(new, each)
+        assert listed(new)[mark]["facts"] == {"status": "fixed", "ticket": "T-3"}
+
+
+def test_a_recovered_mark_is_no_newer_than_its_date(make_small, folder):
+    old, new = make_small(), make_small()
+    mark, = record(old, 100)
+    made_s = listed(old)[mark]["made_unix_ms"] / 1000
+    back_up(old, folder)
+    wait_until(lambda: time.time() > made_s + 8, "it is older than the filter")
+    recover(new, folder)
+    for flags in [], ["--by-date"]:
+        assert new.json("release", "--newer-than=6s", "--yes", *flags)["released"] == []
 
 
 def test_a_revoked_token_stays_so_and_a_worker_verifies_recovered_marks(make_small, folder):

@@ -105,3 +105,16 @@ def test_an_undo_by_state_restores_only_marks_of_that_state(make_cluster):
     cluster.tickrec("release", mark)
     assert cluster.json("release", "--undo", "--state", "lost")["restored"] == []
     assert cluster.json("release", "--undo", "--state", "held")["restored"] == [mark]
+
+
+def test_an_undo_owns_up_to_purges_though_the_gateway_has_restarted(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    purged, _ = marks = Recorded(cluster, 100, 150, steps=200).marks
+    cluster.tickrec("edit", *marks, "--status=fixed")
+    cluster.tickrec("release", "--status=fixed", "--yes")
+    cluster.tickrec("release", purged, "--now")
+    cluster.gateways[0].stop()
+    cluster.gateways[0].start()
+    cluster.wait_for_ledger()
+    done = cluster.tickrec("release", "--undo", "--status=fixed", code=REFUSED)
+    assert "purged" in done.stdout + done.stderr

@@ -5,7 +5,7 @@ import pytest
 
 from harness import CHECK_FAILED, COULD_NOT_RUN, REFUSED, wait_until
 from test_clocks import FAKETIME
-from workshop import INPUT, Workshop, mark_in, world
+from workshop import INPUT, Workshop, mark_in, serve, world
 
 
 @pytest.fixture
@@ -180,3 +180,17 @@ def test_mistakes_are_refused(shop, make_cluster):
     cluster.room("--steps=100", "--unpaced")
     wait_for_rule(cluster, rule, lambda now: (now["steps"]["waiting"], now["trouble"])
                   == (101, "no worker is up"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md describes it")
+def test_a_session_that_came_and_went_with_no_gateway_up_is_owned_up_to(shop, make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1, workers=1, budget="30MB", start_share=0)
+    rule = add(cluster, shop.check("expect(true)"), "--game=game")
+    wait_for_rule(cluster, rule)
+    cluster.gateways[0].stop()
+    serve(shop.build(world("int hp = 1;", "")), "", 100, [], 50,
+          {**cluster.env, "TICKREC_CONFIG": str(cluster.folder / "room.toml")})
+    cluster.spawn("recorder-load", "fill", 60_000_000, TICKREC_CONFIG=str(cluster.config)).wait()
+    cluster.gateways[0].start()
+    cluster.wait_for_ledger()
+    wait_until(lambda: wait_for_rule(cluster, rule)["steps"]["not_kept"], "it counts them", 5)

@@ -115,3 +115,22 @@ def test_a_monitors_token_reads_only_metrics(make_cluster):
     monitor.json("GET", "marks", status=403)
     for server in cluster.gateways[0], cluster.recorders[0]:
         assert connect(server, monitor.token).call("Find")[0] == DENIED
+
+
+def test_a_gateways_disk_keeps_a_revocation_through_a_rebuild(make_cluster):
+    cluster = make_cluster(recorders=5, gateways=1)
+    Recorded(cluster, 100, steps=200)
+    [gateway], (survivor, *lost), leaver = cluster.gateways, cluster.recorders, Client(cluster)
+    survivor.stop()
+    wait_until(lambda: cluster.tickrec("revoke", leaver.token_id, code=None).returncode == 0,
+               "it is revoked")
+    note = gateway.data / "ledger-note"
+    wait_until(lambda: leaver.token_id[:16].encode() in note.read_bytes(), "that is noted", 30)
+    for server in gateway, *lost:
+        server.kill()
+    gateway.start()
+    survivor.start()
+    wait_until(lambda: cluster.tickrec("rebuild", code=None).returncode == 0, "it is rebuilt")
+    leaver.connection.close()
+    wait_until(lambda: cluster.tickrec("marks", code=None).returncode == 0, "the gateway answers")
+    leaver.json("GET", "marks", status=401)

@@ -1,6 +1,8 @@
 """`marks --group` tells bugs apart, and `edit` deals with many marks at once."""
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from api_client import Client
 from duel import DAMAGE_CHECK, record_in
 from harness import COULD_NOT_RUN, REFUSED, wait_until
@@ -104,3 +106,17 @@ def test_a_chain_of_duplicates_never_closes(make_cluster):
     cluster.tickrec("edit", two, "--duplicate-of", three)
     cluster.tickrec("edit", three, "--duplicate-of", one, code=None)
     assert not cluster.json("show", three)["facts"].get("duplicate_of")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md describes it")
+def test_exceptions_from_two_functions_are_two_groups(make_cluster, tmp_path):
+    cluster = make_cluster(recorders=3, gateways=1)
+    game = Workshop(tmp_path).build("#include <map>\n" + world("std::map<int, int> none;", """
+        for (const auto& action : actions) action.client == 1 ? heal(none) : hurt(none);""", """
+        [[gnu::noipa]] void heal(std::map<int, int>& all) { all.at(1) += 1; }
+        [[gnu::noipa]] void hurt(std::map<int, int>& all) { all.at(2) -= 1; }"""))
+    env = {**cluster.env, "TICKREC_CONFIG": str(cluster.folder / "room.toml")}
+    for client in 1, 2:
+        serve(game, "", 100, [(10 * client, INPUT, client, "x")], 50, env, code=None)
+    wait_until(lambda: cluster.json("marks")["total"] == 2, "both are listed")
+    assert len(cluster.json("marks", "--group")["groups"]) == 2
