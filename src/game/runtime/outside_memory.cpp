@@ -13,11 +13,10 @@ REAL(munmap);
 namespace tickrec::ingame {
 namespace {
 
-constexpr uint64_t kGuardBytes = 1 << 20;
-constexpr uint64_t kJobStackBytes = 8 << 20;
+constexpr uint64_t kJobStackBytes = kOutsideStackEnd - kOutsideGuardBytes;
 constexpr uint64_t kGrowthBytes = 1 << 20;
 
-// A slot has a gap, the stack, this and the heap.
+// It lies between the stack and the heap.
 struct alignas(kPageBytes) Slot {
   FreeLists lists;
   uint64_t end;
@@ -30,7 +29,7 @@ struct alignas(kPageBytes) Slot {
 };
 
 uint64_t start_of(uint64_t slot) {
-  return kOutsideMemoryAddress + slot * kOutsideSlotBytes + kGuardBytes;
+  return kOutsideMemoryAddress + slot * kOutsideSlotBytes + kOutsideGuardBytes;
 }
 Slot& slot_numbered(uint64_t slot) {
   return *reinterpret_cast<Slot*>(start_of(slot) + kJobStackBytes);
@@ -63,7 +62,7 @@ void* map_outside_memory(uint32_t slot) {
   Slot& mapped = slot_numbered(slot);
   mapped.end = start_of(slot) + kJobStackBytes + kGrowthBytes;
   Heap(mapped.lists).add_region(reinterpret_cast<uint64_t>(&mapped + 1), mapped.end);
-  return &mapped;
+  return reinterpret_cast<char*>(&mapped) - kOutsideFlagBytes;
 }
 
 void unmap_outside_memory(uint32_t slot) {

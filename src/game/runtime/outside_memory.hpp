@@ -9,6 +9,10 @@ namespace tickrec::ingame {
 
 constexpr uint64_t kOutsideMemoryAddress = 0x2c00'0000'0000;
 constexpr uint64_t kOutsideSlotBytes = uint64_t{1} << 32;
+// A slot has a gap, the stack, and from here on the heap.
+constexpr uint64_t kOutsideGuardBytes = 1 << 20;
+constexpr uint64_t kOutsideStackEnd = kOutsideGuardBytes + (8 << 20);
+constexpr uint64_t kOutsideFlagBytes = 64;  // Of the stack's top: see outside_failure.hpp.
 
 inline bool is_outside_memory(const void* pointer) {
   return reinterpret_cast<uint64_t>(pointer) - kOutsideMemoryAddress <

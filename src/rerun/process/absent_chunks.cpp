@@ -47,9 +47,10 @@ std::vector<capture::WriteTracker::Run> AbsentChunks::present_pages(size_t world
 }
 
 // The game stopped itself by reading or writing, so nothing that this calls is in mid-call.
-void AbsentChunks::on_fault(int signal, siginfo_t* info, void* /*context*/) {
+void AbsentChunks::on_fault(int signal, siginfo_t* info, void* context) {
   const int games_errno = errno;
-  if (info->si_code != SEGV_ACCERR || !the_only_one->let_in(info->si_addr)) end_by(signal, *info);
+  if (info->si_code != SEGV_ACCERR || !the_only_one->let_in(info->si_addr))
+    end_by(signal, *info, context);
   errno = games_errno;
 }
 

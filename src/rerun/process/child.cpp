@@ -306,9 +306,9 @@ void report_traps_to(Child& child) {
   reporter = &child;
   struct sigaction action{};
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;
-  action.sa_sigaction = [](int signal, siginfo_t* info, void* /*context*/) {
+  action.sa_sigaction = [](int signal, siginfo_t* info, void* context) {
     if (info->si_code <= SI_USER || *static_cast<char*>(info->si_addr) != elf::kTrap)
-      return end_by(signal, *info);
+      return end_by(signal, *info, context);
     static std::atomic_flag is_reported;
     while (is_reported.test_and_set()) pause();  // By another job's thread.
     reporter->report(Cause::kRefused, "it ran code that the build lacks", false,

@@ -10,6 +10,8 @@
 #include <filesystem>
 #include <fstream>
 
+#include "game/runtime/outside_failure.hpp"
+
 namespace tickrec::rerun {
 namespace {
 
@@ -22,7 +24,7 @@ constexpr int kShellsCodeForSignals = 128;
 
 bool is_among(const auto& signals, int signal) { return std::ranges::count(signals, signal) > 0; }
 
-void on_fatal_signal(int signal, siginfo_t* info, void* /*context*/) { end_by(signal, *info); }
+void on_fatal_signal(int signal, siginfo_t* info, void* context) { end_by(signal, *info, context); }
 
 // Zero once it is gone.
 os::Duration processor_time_of(pid_t pid) {
@@ -73,8 +75,9 @@ void sort_signals_by_sender() {
   for (const int signal : kOrdersToEnd) sigaction(signal, &action, nullptr);
 }
 
-void end_by(int signal, const siginfo_t& info) {
+void end_by(int signal, const siginfo_t& info, const void* context) {
   const bool is_fault = is_among(kFaults, signal);
+  ingame::put_off_if_in_outside_job(info, context);
   const bool is_own = info.si_code <= SI_USER ? info.si_pid == getpid() : is_fault;
   if (is_own && !is_fault) exit_for_own_signal(signal);
   const int last = is_fault && !is_own ? SIGTERM : signal;

@@ -37,7 +37,7 @@ auto despite_interruptions(const auto& rerun) {
 // that is_from_outside(), and one that it sends itself does not.
 void sort_signals_by_sender();
 // The same, for a handler that has no use for the signal. It takes effect when that returns.
-void end_by(int signal, const siginfo_t& info);
+void end_by(int signal, const siginfo_t& info, const void* context);
 // Ends the game's process for a signal of its own that would pass for another's.
 [[noreturn]] void exit_for_own_signal(int signal);
 bool is_from_outside(const ProcessEnd& end);

@@ -14,6 +14,7 @@
 #include "game/loader/game.hpp"
 #include "game/loader/job_scheduler.hpp"
 #include "game/loader/marked_code.hpp"
+#include "game/runtime/outside_failure.hpp"
 #include "sdk/room/last_fault.hpp"
 
 namespace tickrec::room {
@@ -187,6 +188,7 @@ void on_signal(int signal, siginfo_t* info, void* context) {
     siglongjmp(unwinding_ended, 1);  // NOLINT(cert-err52-cpp)
   const int saved = errno;
   const bool is_fatal = signal != shared_memory::kBacktraceSignal;
+  ingame::put_off_if_in_outside_job(*info, context);
   shared_memory::Shared* const shared = own_link();
   if (shared != nullptr && is_fatal) {
     last_fault.note(next_instruction(context), __builtin_return_address(0));

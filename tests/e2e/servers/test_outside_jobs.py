@@ -33,9 +33,11 @@ def test_its_result_has_nothing_of_the_process(servers, job):
     servers.expect_as_plain(servers.build_text("server.cpp", SERVER % JOBS[job], "-O2"))
 
 
-@pytest.mark.xfail(strict=True, reason="a re-run does not wait for a job that crashed the room")
-def test_its_crash_reruns(servers):
-    job = """for (volatile int left = 300000000; left > 0;) left = left - 1;
-        *reinterpret_cast<volatile int*>(long{goal}) = 1;"""
+@pytest.mark.parametrize("failure", ["*reinterpret_cast<volatile int*>(long{goal}) = 1;",
+                                     "std::vector<int>().at(goal);"], ids=["fault", "exception"])
+def test_its_crash_reruns(servers, failure):
+    job = f"""for (volatile int left = 100000000; left > 0;) left = left - 1;
+        if (goal == 3) {failure}"""
     done = servers.record(servers.build_text("server.cpp", SERVER % job), code=None)
-    assert "crashed" in servers.tickrec("rerun", done.file).stdout
+    for flags in ([], ["--from", 0]):
+        assert "crashed" in servers.tickrec("rerun", done.file, *flags).stdout

@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "game/runtime/clocks.hpp"
-#include "game/runtime/outside_memory.hpp"
+#include "game/runtime/outside_failure.hpp"
 #include "game/runtime/thread_slices.hpp"
 #include "game/server/threads/thread.hpp"
 #include "tickrec/background.h"
@@ -43,6 +43,9 @@ struct Run {
   pthread_t worker;
   bool has_worker;
   std::atomic<bool> is_done;
+  std::atomic<bool> has_failed;
+
+  bool has_ended() const { return is_done || has_failed; }
 };
 TICKREC_OUTSIDE std::array<Run, kMostThreads> runs{};
 
@@ -123,17 +126,19 @@ void forget_unwanted() {
 }
 
 // Starts it, unless this process has.
-Run& run_of(const Thread& owner) {
+Run& run_of(const Thread& owner, bool is_last_try = false) {
   if (Run* const run = std::ranges::find(runs, owner.number, &Run::owner); run != runs.end())
     return *run;
   const OutsideJob& job = *owner.outside_job;
   Run& run = *std::ranges::find(runs, 0, &Run::owner);
   run.job = static_cast<OutsideJob*>(std::malloc(job.bytes()));
   run.result = std::calloc(1, std::max<uint64_t>(job.result_bytes, 1));
-  run.is_done = false;
+  run.is_done = run.has_failed = false;
   if (run.job != nullptr && run.result != nullptr) {
     std::memcpy(run.job, &job, job.bytes());
     run.stack_top = map_outside_memory(job.slot);
+    if (run.stack_top != nullptr && !is_last_try)
+      failure_flag_around(reinterpret_cast<uint64_t>(run.stack_top)) = &run.has_failed;
     run.has_worker =
         run.stack_top != nullptr && pthread_create(&run.worker, nullptr, work, &run) == 0;
   }
@@ -148,7 +153,8 @@ void find_late_jobs(int) {
   late = {};
   size_t count = 0;
   for (const Thread* thread = first_thread(); thread != nullptr; thread = thread->following()) {
-    if (thread->outside_job != nullptr && !run_of(*thread).is_done) late[count++] = thread->number;
+    if (thread->outside_job != nullptr && !run_of(*thread).has_ended())
+      late[count++] = thread->number;
   }
   if (!is_live_room()) {
     late = {};
@@ -166,7 +172,10 @@ void start_job(int) {
 
 void take_result(int) {
   const Outside outside;
-  Run& run = run_of(this_thread());
+  Run& first = run_of(this_thread());
+  await(first);
+  if (first.has_failed) forget(first);
+  Run& run = run_of(this_thread(), /*is_last_try=*/true);
   await(run);
   std::memcpy(wanted_result, run.result, run.job->result_bytes);
   forget(run);

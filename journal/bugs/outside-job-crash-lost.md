@@ -1,0 +1,14 @@
+# An outside job's crash re-ran as identical
+Kind: re-run. State: partly fixed.
+
+**Found by** a model tester.
+
+**How it showed.** A job of `tickrec_run_outside` threw after some work. Its crash's mark re-ran with no word of a crash.
+
+**Cause.** The job ended the process between steps, or beside one. The log said only that the job was late, so the re-run ended without waiting for it.
+
+**Fix.** The handlers of fatal signals, in a room and in a re-run, end only the thread of a job that faults or aborts. The job counts as having arrived. Its owner runs it again and waits, so the process dies in a logged step, with the job's own backtrace. To raise the signal in the owner instead would have lost that backtrace. A server must be built again. A job that overflows its stack, runs a breakpoint or calls `exit` still ends the process at once.
+
+**Cost.** A job that crashes runs twice, and the step waits for the second run.
+
+**Test.** `test_outside_jobs.py::test_its_crash_reruns`.
