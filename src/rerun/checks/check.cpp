@@ -86,7 +86,7 @@ void Check::look_at(const Sight& sight) {
   const bool is_mid_frame = sight.world.program().is_mid_frame(sight.world.world());
   if (!is_mid_frame && !frame_) return call(sight);
 
-  if (!frame_) frame_.emplace().first = step_;
+  if (!frame_) frame_ = OpenFrame{step_, 0, {}, {}};
   frame_->actions += sight.record.actions;
   frame_->messages += sight.messages.value_or("");
   const std::string unchecked = fmt::format(

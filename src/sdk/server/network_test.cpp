@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <netinet/in.h>
 #include <poll.h>
+#include <sys/un.h>
 
 #include <set>
 
@@ -114,6 +115,19 @@ TEST_F(NetworkTest, AConnectionsErrorComesAfterItsBytesThoughItIsPaused) {
   }
   ASSERT_EQ(heard.size(), 3);
   EXPECT_EQ(heard[1].data, "the end");
+}
+
+TEST(OpenPort, ReplacesTheFileOfAUnixSocketOnlyIfNobodyListens) {
+  const std::string path = fmt::format("{}tickrec-port-{}", testing::TempDir(), getpid());
+  sockaddr_un plain{AF_UNIX};
+  path.copy(plain.sun_path, sizeof plain.sun_path - 1);
+  wire::SocketSetUp set_up{kSocket, AF_UNIX, SOCK_STREAM, 1, {sizeof plain}};
+  std::memcpy(set_up.local.bytes.data(), &plain, sizeof plain);
+  Fd first = open_port(set_up);
+  EXPECT_THROW(open_port(set_up), Error);
+  first = Fd();
+  EXPECT_NO_THROW(open_port(set_up));
+  unlink(path.c_str());
 }
 
 TEST_F(NetworkTest, AHostThatTakesOverNumbersItsClientsAfterTheRecordedOnes) {

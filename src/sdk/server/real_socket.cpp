@@ -1,6 +1,9 @@
 #include "sdk/server/real_socket.hpp"
 
 #include <netdb.h>
+#include <sys/un.h>
+
+#include <filesystem>
 
 #include "base/log.hpp"
 
@@ -11,6 +14,20 @@ namespace {
 constexpr int kDatagramBufferBytes = 4 << 20;
 
 int64_t or_negative_errno(int64_t result) { return result < 0 ? -errno : result; }
+
+// A server removes an earlier run's file before it binds, but a take-over starts later than that.
+void remove_dead_socket_file(const wire::SocketSetUp& set_up) {
+  if (set_up.family != AF_UNIX) return;
+  const BytesView name = set_up.local.view().substr(
+      std::min<size_t>(set_up.local.view().size(), offsetof(sockaddr_un, sun_path)));
+  const std::filesystem::path path(name.substr(0, name.find('\0')));
+  const Fd probe(socket(AF_UNIX, set_up.type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  std::error_code ignored;
+  if (is_socket(symlink_status(path, ignored)) &&
+      connect(probe.get(), set_up.local.get(), set_up.local.view().size()) != 0 &&
+      errno == ECONNREFUSED)
+    remove(path, ignored);
+}
 
 }  // namespace
 
@@ -30,6 +47,7 @@ Fd open_socket(const wire::SocketSetUp& set_up) {
 }
 
 Fd open_port(const wire::SocketSetUp& set_up) {
+  remove_dead_socket_file(set_up);
   Fd fd = open_socket(set_up);
   if (!fd || bind(fd.get(), set_up.local.get(), set_up.local.view().size()) != 0 ||
       (set_up.backlog > 0 && listen(fd.get(), set_up.backlog) != 0)) {
