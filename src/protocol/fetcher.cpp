@@ -28,6 +28,7 @@ constexpr unsigned kLanes = 8;
 constexpr unsigned kFailuresPerHolder = 3;
 // It can be long, since others are asked for the same objects meanwhile.
 constexpr os::Duration kTimeout = 15s;
+constexpr os::Duration kTimeForOptional = 1s;
 constexpr os::Duration kPauseAfterFailure = 100ms;
 // A request is overdue at three times the slowest reply so far, within these two bounds.
 constexpr os::Duration kAskAnotherAfter = 50ms;
@@ -133,8 +134,10 @@ class Transfer {
 
   bool worth_waiting() const {
     const bool patience_is_over = host_.loop.now() >= patient_until_;
+    const bool has_stalled = !patient() && host_.loop.now() >= last_object_ + kTimeForOptional;
     return std::ranges::any_of(remaining_, [&](const auto& entry) {
-      if (patience_is_over && !entry.second.lacked_at.empty()) return false;
+      const bool may_give_up = patience_is_over || (has_stalled && entry.second.wanted.is_optional);
+      if (may_give_up && !entry.second.lacked_at.empty()) return false;
       for (size_t holder = 0; holder < holders_.size(); ++holder) {
         if (may_have(holder, entry.second)) return true;
       }

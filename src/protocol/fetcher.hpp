@@ -13,7 +13,8 @@ namespace tickrec::protocol {
 struct Wanted {
   ObjectId id;
   uint64_t bytes = 256 << 10;
-  os::Address holder;  // If only one is likely to have it, which is then asked first.
+  os::Address holder;        // If only one is likely to have it, which is then asked first.
+  bool is_optional = false;  // Once a holder lacks it, a silent one is not waited out for it.
 };
 // Appends the piece's objects.
 void want(std::vector<Wanted>& wanted, const format::Piece& piece);

@@ -87,6 +87,14 @@ TEST_F(FetcherTest, NeitherASlowHolderNorASilentOneIsWaitedFor) {
   EXPECT_LT(took_, holders_[0].delay);
 }
 
+TEST_F(FetcherTest, AFrozenHolderIsNotWaitedOutForWhatIsOptional) {
+  for (Holder& holder : holders_) holder.objects.erase(wanted_[0].id);
+  holders_[0].delay = 10min;
+  wanted_[0].is_optional = true;
+  EXPECT_THAT(fetch(), ElementsAre(wanted_[0].id));
+  EXPECT_LT(took_, 2s);
+}
+
 TEST_F(FetcherTest, AHolderThatLaggedIsLeftOutUntilItIsNeeded) {
   sim::Process engineer(universe_, "desk", Role::kEngineer);
   Fetcher fetcher(engineer.host(), {"a:1", "b:1", "c:1"});

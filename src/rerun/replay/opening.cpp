@@ -155,6 +155,11 @@ class Opener {
   ObjectId root() const { return ObjectId(checkpoint_.objects(0)); }
 
   bool fetch(std::vector<protocol::Wanted> wanted, const protocol::Fetcher::Take& take) {
+    // A shortcut that no hold keeps may never have arrived, and the base will do.
+    if (plan_.shortcut && plan_.base && recording_.is_only_a_hint(checkpoint_)) {
+      const std::set<BytesView> own(checkpoint_.objects().begin(), checkpoint_.objects().end());
+      for (protocol::Wanted& object : wanted) object.is_optional = own.contains(object.id.view());
+    }
     std::vector<ObjectId> missing = recording_.fetch(std::move(wanted), take, patience_);
     std::erase_if(missing, [this](const ObjectId& id) { return optional_.contains(id); });
     if (!missing.empty()) recording_.do_without(missing, plan_.asked);

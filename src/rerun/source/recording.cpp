@@ -337,13 +337,16 @@ void Recording::fetch_all(std::vector<protocol::Wanted> wanted, const protocol::
 }
 
 bool Recording::is_on_its_way(const format::Piece& piece) const {
+  return !settled_ && !has_waited_ && is_only_a_hint(piece);
+}
+
+bool Recording::is_only_a_hint(const format::Piece& piece) const {
   const auto among = [&](const auto& pieces) {
     return std::ranges::any_of(pieces, [&](const format::Piece& other) {
       return names(other, ObjectId(piece.objects(0)));
     });
   };
-  return !settled_ && !has_waited_ &&
-         std::ranges::any_of(holds_, [&](const auto& hold) { return among(hold.hints()); }) &&
+  return std::ranges::any_of(holds_, [&](const auto& hold) { return among(hold.hints()); }) &&
          std::ranges::none_of(holds_, [&](const auto& hold) { return among(hold.pieces()); });
 }
 

@@ -123,6 +123,8 @@ class Recording {
   const Bytes& set_up_readings();
   // True if a new mark's hold announced the piece, none keeps it yet, and no fetch has missed it.
   bool is_on_its_way(const format::Piece& piece) const;
+  // A hold announced it, and none keeps it, so it may never have arrived.
+  bool is_only_a_hint(const format::Piece& piece) const;
   // The step of a shortcut that was being compressed when the mark was answered, until it is held
   // or overdue.
   std::optional<Step> late_shortcut() const;
