@@ -51,3 +51,10 @@ Kind: re-run. State: open.
 - Read only: `clients` may call a broadcast "lost" for a client that showed step 0 while it loaded (matcher.cpp, `recorded_through`).
 - Passed: two take-overs in a row of a server with outside jobs, background work, timers, TCP and UDP threads, and a re-run of the first; `prove`, `find` and `history` on an engine with no start.
 - Not run: a cluster, workers, faults under load, and the client library (only read).
+
+## Fixes that were weighed
+
+`test_open_bugs_of_engines.py` shows 1, 2, 3 and 6 as expected failures. These fixes were thought through, and not built.
+
+- For 1 and 2, to keep later runs of a file would let an engine that streams one file use up the 32 MiB and 512 pieces, which later statics need. Later answers need a budget of their own.
+- For 3, to run the constructors in `create` and `load` would give their `rand()` the world's generator, which differs at a restore. They need an asker of their own, as statics have.

@@ -9,6 +9,6 @@ Kind: re-run. State: fixed.
 
 **Fix.** The loader moves each segment to a sealed memory file. The uplink's check of the file's digest still covers the opening. Loading such a file by its own path was rejected: a server may `dlopen` its game by name, and debuggers and backtraces use that name.
 
-**Cost.** Each room has its own copy of the library's segments. A profiler that goes by the mapped file no longer finds the game's names.
+**Cost.** Each room has its own copy of the library's segments. A profiler [needs a list of its names](profiler-loses-names.md).
 
 **Test.** `test_server_habits.py::test_a_room_keeps_its_build_though_the_file_is_written_over`.

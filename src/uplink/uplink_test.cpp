@@ -244,12 +244,12 @@ TEST_F(Streaming, APressOfAnOldStepWaitsForTheRecordersThatHaveIt) {
   start_all(6);
   play(400s);
   const std::vector<os::Address> holders = current_holders();
-  for (const os::Address& address : holders) universe.wires.isolate(machine_of(address));
+  for (const os::Address& address : holders) recorders.erase(address);
   play(20s);
   const MarkId mark = press_at(Step(1000));
   play(60s);
   EXPECT_FALSE(answers.contains(mark));
-  universe.wires.heal();
+  for (const os::Address& address : holders) start_recorder(address);
   EXPECT_EQ(answer_to(mark, 60s).outcome, Outcome::kSaved);
   expect_saved(mark);
 }

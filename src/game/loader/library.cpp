@@ -159,8 +159,10 @@ Library::Library(const std::filesystem::path& path, const elf::File& file, Marks
          kLibraryAddress);
   }
   // A re-run's file has no name by which it could be written over.
-  if (std::error_code gone; std::filesystem::hard_link_count(path, gone) != 0)
+  if (std::error_code gone; std::filesystem::hard_link_count(path, gone) != 0) {
     detach_from_file(handle_.get());
+    if (MarkedCode::is_turned_off()) name_code_for_profilers(handle_.get(), file);
+  }
   enter_ = reinterpret_cast<decltype(enter_)>(dlsym(handle_.get(), "tickrec_enter"));
   if (enter_ == nullptr) fail(Cause::kInvalid, "could not load the game: {}", dlerror());
 

@@ -192,8 +192,7 @@ bool drop_detours() {
 }  // namespace
 
 MarkedCode::MarkedCode(const elf::File& library) {
-  const char* const setting = std::getenv("TICKREC_WRITE_MARKS");
-  require(setting == nullptr || std::string_view(setting) != "off", "TICKREC_WRITE_MARKS is off");
+  require(!MarkedCode::is_turned_off(), "TICKREC_WRITE_MARKS is off");
   const elf::Section* section = library.section(kMarksSection);
   require(section != nullptr && section->data.size() >= sizeof(MarksHeader), "the build has none");
   ByteReader in(section->data);
@@ -277,6 +276,11 @@ void MarkedCode::note_restored_world() {
   sign += '\1';
   if (!copy().empty() && memmem(copy().data(), copy().size(), sign.data(), sign.size()) != nullptr)
     cards::mark_unseen_for_good();
+}
+
+bool MarkedCode::is_turned_off() {
+  const char* const setting = std::getenv("TICKREC_WRITE_MARKS");
+  return setting != nullptr && std::string_view(setting) == "off";
 }
 
 bool MarkedCode::has_detours() { return state == State::kMarking; }

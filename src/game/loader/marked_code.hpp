@@ -26,6 +26,8 @@ class MarkedCode {
   static unsigned added_percent(uint64_t address);
 
   static bool has_detours();
+  // By the environment, as for profiling.
+  static bool is_turned_off();
   // Where the marked copy lies.
   static std::span<char> copy();
   // A function without marks says so as it is entered. But a restored world may have a fibre that

@@ -5,7 +5,9 @@
 #include <link.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
+#include <cstring>
 #include <span>
 
 #include "base/error.hpp"
@@ -53,23 +55,62 @@ int access_of(const Elf64_Phdr& segment) {
          ((segment.p_flags & PF_X) != 0 ? PROT_EXEC : 0);
 }
 
+char* page_of(const Loaded& loaded, uint64_t address) {
+  return reinterpret_cast<char*>((loaded.library->l_addr + address) & -kPageBytes);
+}
+
+std::span<char> pages_of(const Loaded& loaded, const Elf64_Phdr& segment) {
+  return {page_of(loaded, segment.p_vaddr),
+          page_of(loaded, segment.p_vaddr + segment.p_filesz + kPageBytes - 1)};
+}
+
+void make_anonymous(std::span<char> pages, int access) {
+  const size_t size = pages.size();
+  void* const copy =
+      mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (copy == MAP_FAILED) return;
+  std::memcpy(copy, pages.data(), size);
+  if (mprotect(copy, size, access) != 0 ||
+      mremap(copy, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, pages.data()) == MAP_FAILED) {
+    munmap(copy, size);
+    return;
+  }
+  // A profiler that is already watching hears of a change of access, and not of a move.
+  mprotect(pages.data(), size, PROT_READ);
+  if (mprotect(pages.data(), size, access) != 0) fail_errno("protect a copy of the game");
+}
+
 }  // namespace
+
+void name_code_for_profilers(void* library_handle, const elf::File& file) {
+  const Loaded loaded = find_segments(library_handle);
+  for (const Elf64_Phdr& segment : loaded.segments) {
+    if (segment.p_type == PT_LOAD && (segment.p_flags & PF_X) != 0)
+      make_anonymous(pages_of(loaded, segment), access_of(segment));
+  }
+  std::string lines;
+  for (const elf::Symbol& symbol : file.symbols()) {
+    if (symbol.kind == elf::Symbol::Kind::kFunction && symbol.size > 0)
+      lines +=
+          fmt::format("{:x} {:x} {}\n", symbol.address, symbol.size, elf::demangle(symbol.name));
+  }
+  const std::string path = fmt::format("/tmp/perf-{}.map", getpid());
+  unlink(path.c_str());
+  const Fd map(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (map) std::ignore = write(map.get(), lines.data(), lines.size());
+}
 
 void detach_from_file(void* library_handle) {
   const Loaded loaded = find_segments(library_handle);
-  const auto page_of = [&](uint64_t address) {
-    return reinterpret_cast<char*>((loaded.library->l_addr + address) & -kPageBytes);
-  };
   for (const Elf64_Phdr& segment : loaded.segments) {
     if (segment.p_type != PT_LOAD || segment.p_filesz == 0) continue;
-    char* const start = page_of(segment.p_vaddr);
-    const char* const end = page_of(segment.p_vaddr + segment.p_filesz + kPageBytes - 1);
-    map_copy(start, end - start, access_of(segment));
+    const std::span<char> pages = pages_of(loaded, segment);
+    map_copy(pages.data(), pages.size(), access_of(segment));
   }
   for (const Elf64_Phdr& segment : loaded.segments) {
     if (segment.p_type != PT_GNU_RELRO) continue;
-    char* const start = page_of(segment.p_vaddr);
-    if (mprotect(start, page_of(segment.p_vaddr + segment.p_memsz) - start, PROT_READ) != 0)
+    char* const start = page_of(loaded, segment.p_vaddr);
+    if (mprotect(start, page_of(loaded, segment.p_vaddr + segment.p_memsz) - start, PROT_READ) != 0)
       fail_errno("protect a copy of the game");
   }
 }

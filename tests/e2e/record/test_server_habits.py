@@ -326,3 +326,16 @@ def test_a_press_that_names_another_session_is_refused(serve):
     assert f"tickrec mark {earlier.session} --step 10" in server.ask("press", 1, 0, earlier.session)
     server.do("press", 1, 0, server.session)
     assert server.answer()[0] == "saved"
+
+
+def test_a_profiled_room_names_its_code_as_perf_expects(serve):
+    server = serve(before="export TICKREC_WRITE_MARKS=off")
+    server.step("dig")
+    server.save()
+    path = f"/tmp/perf-{server.process.pid}.map"
+    with open(path) as names, open(f"/proc/{server.process.pid}/maps") as maps:
+        os.unlink(path)
+        address = next(int(line.split()[0], 16) for line in names if "swap_deep_in_stack" in line)
+        mapping = next(words for words in map(str.split, maps)
+                       if address < int(words[0].split("-")[1], 16))
+    assert mapping[1] == "r-xp" and mapping[5:] == []
