@@ -26,8 +26,10 @@ def test_idle_connections_give_way_to_a_new_one(make_cluster, said):
     address = endpoint(cluster.gateways[0].http)
     with contextlib.ExitStack() as sockets:
         idle = []
-        for _ in range(MOST_CONNECTIONS + 10):
-            idle.append(sockets.enter_context(socket.create_connection(address)))
+        for number in range(MOST_CONNECTIONS + 10):
+            # Each is another caller, so that none is refused for the others' requests.
+            caller = (f"127.1.{number // 250}.{number % 250 + 1}", 0)
+            idle.append(sockets.enter_context(socket.create_connection(address, None, caller)))
             idle[-1].sendall(said)
         Client(cluster).json("GET", "marks")
         # Had it waited for them to time out, this one would be gone with the first.

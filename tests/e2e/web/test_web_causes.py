@@ -39,7 +39,7 @@ def ask(browser):
 
 def test_a_write_has_its_line_and_leads_to_its_step(cluster, browser, mark):
     answer = Client(cluster).json("GET", f"marks/{mark}/rerun/blame?path=hp")
-    assert answer == {**cluster.json("blame", mark, "hp"), "build": None}
+    assert answer == {**cluster.json("blame", mark, "hp"), "build": None, "ledger_confirmed": True}
     open_mark(cluster, browser, mark, "?path=hp")
     ask(browser)
     browser.expect(".blame .change", "Step 80: 90 → 80")
