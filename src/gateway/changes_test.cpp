@@ -453,6 +453,41 @@ TEST_F(Changes, AReleaseWithAVersionSparesAMarkThatWasWidenedSince) {
   EXPECT_EQ(ask(SearchMarks())->total(), 1);
 }
 
+TEST_F(Changes, TheBinIsEmptiedThoughARecorderIsDown) {
+  const std::string mark = settled_mark();
+  ASSERT_TRUE(release(mark));
+  running.erase("f");
+  universe.run_for(kGrace);
+  ReleaseMatching request;
+  request.add_marks(mark);
+  request.set_purge(true);
+  request.mutable_filter()->add_states(MarkSummary::RELEASED);
+  EXPECT_EQ(ask(request)->released_size(), 1);
+}
+
+TEST_F(Changes, ARequestIdWithAnotherVersionIsAnotherRequest) {
+  const std::string mark = settled_mark();
+  for (const char* status : {"fixed", "open", "fixed"}) {
+    EditMark edit = setting(mark, "status", status);
+    edit.set_nonce(7);
+    edit.set_version(ask(SearchMarks())->as_of().version());
+    ASSERT_TRUE(ask(edit));
+    EXPECT_EQ(ask(about<DescribeMark>(mark))->summary().facts().at("status"), status);
+  }
+}
+
+TEST_F(Changes, AConfirmedListHasAnEditedMarkWhoseHoldersItHasNotHeard) {
+  grow_to_nine();
+  for (const char* holder : {"a", "b", "c"}) universe.wires.cut(holder, "west");
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(500ms);
+  ASSERT_TRUE(ask(setting(mark, "owner", "ana"), "east"));
+  for (int i = 0; i < 20; ++i, universe.run_for(200ms)) {
+    const SearchMarks::Reply listed = *ask(SearchMarks());
+    EXPECT_TRUE(listed.total() == 1 || !listed.as_of().confirmed());
+  }
+}
+
 TEST_F(Changes, AnEditThatAPausedGatewayStoresLateDoesNotOverruleALaterOne) {
   running.at("west").calendar_error = 1min;
   for (os::Duration lead{}; lead < 20ms; lead += 500us) {

@@ -273,5 +273,13 @@ TEST_P(FoundingAsTheSetUpEnds, LeavesTheGatewayAdmitted) {
 
 INSTANTIATE_TEST_SUITE_P(DelaysMs, FoundingAsTheSetUpEnds, ::testing::Range(0, 3000, 250));
 
+// An open bug: see docs/known-issues.md.
+TEST_F(Founding, DISABLED_EmptiedRecordersConfirmNothingThoughTheGatewayIsEmptyToo) {
+  running.erase("east");
+  universe.storage("east") = {};
+  start_emptied_with_no_witness();
+  EXPECT_FALSE(confirms());
+}
+
 }  // namespace
 }  // namespace tickrec::gateway::testing

@@ -478,5 +478,38 @@ TEST_F(Operations, ARecorderWhoseBudgetIsLoweredHandsItsBinOn) {
   EXPECT_EQ(status().marks().at(MarkSummary::HELD), 60);
 }
 
+TEST_F(Operations, StatusSaysThatTheLedgerIsFull) {
+  auto edit = about<EditMark>(save_mark({"a", "b", "c"}));
+  universe.run_for(kSettle);
+  for (bool has_room = true; has_room; universe.run_for(100ms)) {
+    (*edit.mutable_facts())["comment"] = to_hex(user.host().random.bytes(2000));
+    has_room = static_cast<bool>(ask(edit));
+  }
+  universe.run_for(2 * ledger::Options().tick);
+  EXPECT_THAT(status().warnings(), Contains(HasSubstr("the ledger is full")));
+}
+
+// The next two are open bugs: see docs/known-issues.md.
+TEST_F(Operations, DISABLED_AMarkThatNoHolderHasTimedIsFoundByItsAge) {
+  for (const char* gateway : {"east", "west"}) running.erase(gateway);
+  save_mark({"a", "b", "c"});
+  universe.run_for(1min);
+  for (const char* holder : {"a", "b", "c"}) start_recorder(holder);
+  for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  universe.run_for(10s);
+  EXPECT_EQ(older_than(40s) + newer_than(40s), 1);
+}
+
+TEST_F(Operations, DISABLED_AMarkThatLosesEveryCopyWhileNoGatewayRunsIsListedAsLost) {
+  grow_to_nine();
+  for (const char* gateway : {"east", "west"}) running.erase(gateway);
+  save_mark({"a", "b", "c"});
+  universe.run_for(1min);
+  for (const char* holder : {"a", "b", "c"}) wipe(holder);
+  for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  universe.run_for(2 * kGrace);
+  EXPECT_EQ(ask(SearchMarks())->total(), 1);
+}
+
 }  // namespace
 }  // namespace tickrec::gateway

@@ -42,7 +42,12 @@ Answer answer_to(Judging judging) {
   if (require_good_token(judging) && require_real_version(judging))
     visit(judging.change, [&](const auto& kind) { apply(judging, kind); });
   // That refusal only says "not yet".
-  if (!request.empty() && judging.answer.refusal() != Answer::UPGRADING) {
+  if (request.empty() || judging.answer.refusal() == Answer::UPGRADING)
+    return std::move(judging.answer);
+  // Nothing else bounds what refusals take, and they would in the end leave marks no room.
+  if (judging.context.is_overfull && judging.answer.refusal() != Answer::NONE) {
+    judging.answer.set_forgotten(true);
+  } else {
     judging.rows.put(row_key(kAnswerRows, request), judging.answer);
     judging.rows.schedule(kAnswersToForget, judging.context.time_ms + kAnswerMemory.count(),
                           request);
@@ -71,6 +76,10 @@ void on_tick(Table& table, const Context& context) {
   TypedTable rows(table);
   tend_bin(rows, context);
   tend_admissions(rows, context);
+  if (TotalsRow totals = rows.totals(); totals.full() != context.is_full) {
+    totals.set_full(context.is_full);
+    rows.put(kTotalsKey, totals);
+  }
   for (const Bytes& request : rows.take_due(kAnswersToForget, context.time_ms))
     rows.erase(row_key(kAnswerRows, request));
 }

@@ -291,6 +291,15 @@ TEST_F(Judge, TakesReleasesWhenItIsFull) {
   EXPECT_EQ(refusal_of(releasing(true)), Answer::NONE);
 }
 
+TEST_F(Judge, StoresNoRefusalOnceItIsOverfull) {
+  context.is_full = context.is_overfull = true;
+  Change change = setting("owner", "ana");
+  change.set_request("0123456789abcdef");
+  EXPECT_EQ(refusal_of(change), Answer::FULL);
+  context.is_full = context.is_overfull = false;
+  EXPECT_EQ(refusal_of(change), Answer::NONE);
+}
+
 TEST_F(Judge, TakesWideningsWhenItIsFull) {
   context.is_full = true;
   Change change = enrolling();

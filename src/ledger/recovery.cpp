@@ -75,7 +75,8 @@ os::Task<bool> has_quorum(os::Host& host, os::Address recorder, uint64_t entry) 
   co_return read && read->clock().entry() >= entry;
 }
 
-// Every acknowledged entry has a quorum's votes, so one more than the rest is sure to have it.
+// Most of the keepers are enough to drain the rest and go on without them. So only one more than
+// that rest is sure to know of every acknowledged entry.
 void assess_loss(const Replies& replies, const Keepers& keepers, RebuildResult& result) {
   size_t witnesses = 0;
   for (const RecorderInfo& seat : keepers.seats()) {
@@ -86,7 +87,7 @@ void assess_loss(const Replies& replies, const Keepers& keepers, RebuildResult& 
     if (own != replies.end() && own->second.whole()) ++witnesses;
   }
   result.may_have_lost_changes =
-      witnesses <= keepers.seats_size() - quorum_of(keepers.seats_size());
+      witnesses == 0 || std::cmp_less(2 * witnesses, keepers.seats_size());
 }
 
 }  // namespace

@@ -72,6 +72,14 @@ TEST_F(LargeBudget, AQuotaIsFoundByTheWriteThatItRefuses) {
   }));
 }
 
+TEST_F(LargeBudget, ADiskWithNoInodeLeftSaysSo) {
+  machine.storage.most_files = machine.storage.names.size();
+  const Keep request = new_keep(100'000);
+  for (int tries = 0; tries < 3; ++tries, universe.run_for(1s))
+    client.run(os::attempt(object_sender.deliver(machine.address(), request)));
+  EXPECT_NE(machine.usage().trouble(), "");
+}
+
 struct LoweredBudget : LargeBudget, ::testing::WithParamInterface<uint64_t> {};
 
 TEST_P(LoweredBudget, ShrinksFilesThatAreLargerThanItsRoomAndThenStaysWithinIt) {

@@ -100,6 +100,9 @@ class Disk : public os::Disk {
 
   std::shared_ptr<os::File> open(const os::Path& path, IfMissing if_missing) override {
     device_.require_writable();
+    if (if_missing == IfMissing::kCreate && !names_.contains(path) &&
+        names_.size() >= device_.storage.most_files)
+      fail(Cause::kDiskFull, "no space left on the device");
     if (if_missing == IfMissing::kCreate) names_.try_emplace(path, std::make_shared<Inode>());
     return open_to_read(path);
   }

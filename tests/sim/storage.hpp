@@ -56,6 +56,7 @@ class Storage {
   uint64_t capacity_bytes = UINT64_MAX / 2;
   unsigned syncs_to_fail = 0;  // Each forgets the file's unsynced writes, as Linux does.
   bool folder_syncs_fail = false;
+  size_t most_files = SIZE_MAX;           // As when inodes run out.
   bool read_only = false;                 // Only open_to_read() opens a file, and writes fail.
   std::optional<os::Path> frozen_folder;  // Nothing in it can be renamed or removed.
   bool reads_fail = false;

@@ -125,6 +125,7 @@ os::Task<bool> Drainer::change_state(Receipt receipt, RecorderId id, Drain reque
   ledger::SetDrain& drain = *change.mutable_set_drain();
   drain.set_recorder(id.bytes());
   drain.set_state(*state);
+  change.set_seen(request.version());
   proposer_.sign(change, receipt.caller, request.nonce());
   SeenVersion seen = proposer_.seen_by(receipt, version_in(request));
   seen.consider(index_.member(id).version(), index_.member(id).version_time_ms());

@@ -46,6 +46,7 @@ os::Task<EditMark::Reply> Editor::edit(Receipt receipt, EditMark request) {
       seen.consider(edit.row.stamp().version(), edit.row.stamp().time_ms());
   }
   change.mutable_edit()->set_mark(mark->id.bytes());
+  change.set_seen(request.version());
   proposer_.sign(change, receipt.caller, request.nonce());
   change.set_seen(seen.version());
   if (!request.has_version() && request.was().empty() && seen.is_exact() && seen.timed_at()) {

@@ -96,6 +96,11 @@ os::Task<Answer> Proposer::propose(ledger::Change change, std::vector<Bytes> giv
          changed.error().what());
   }
   const auto answer = format::parse<Answer>(changed->answer, "the ledger's answer");
+  if (answer.forgotten()) {
+    fail(Cause::kUnavailable,
+         "the ledger is too full to remember its refusal, so a repeat may yet take effect: {}",
+         answer.why());
+  }
   if (answer.refusal() != Answer::NONE) throw Error(cause_of(answer.refusal()), answer.why());
   // A repeat has the version of its first answer.
   if (!change.request().empty() && answer.version() > version_then)

@@ -54,7 +54,8 @@ class Proposer {
 
   Receipt receive(const protocol::Caller& caller) const;
   // Gives a change its maker and its request id. The id covers all that the change has so far, so
-  // add afterwards whatever two gateways may judge differently.
+  // add first a version that the caller named, and afterwards whatever two gateways may judge
+  // differently.
   void sign(ledger::Change& change, const protocol::Caller& caller, uint64_t nonce) const;
   // Confirms the feed, so that no change is begun without a quorum. Throws kUnavailable.
   os::Task<> prepare();

@@ -30,9 +30,18 @@ void require_unmistakable(const Index& index, const std::string& hex) {
 }
 
 bool asks_for_missing_copies(const MarkFilter& filter) {
-  return !filter.short_without().empty() ||
-         (!filter.states().empty() &&
-          std::ranges::count(filter.states(), protocol::MarkSummary::HELD) == 0);
+  using protocol::MarkSummary;
+  const auto names = [&](MarkSummary::State state) {
+    return std::ranges::count(filter.states(), state) > 0;
+  };
+  // A silent recorder's copy would put a mark in a state that comes earlier here.
+  bool has_left_one_out = false;
+  for (const auto state :
+       {MarkSummary::HELD, MarkSummary::SHORT, MarkSummary::UNREACHABLE, MarkSummary::LOST}) {
+    if (names(state) && has_left_one_out) return true;
+    has_left_one_out = has_left_one_out || !names(state);
+  }
+  return !filter.short_without().empty();
 }
 
 void log_each(const char* event, const google::protobuf::RepeatedPtrField<Bytes>& marks,
@@ -63,6 +72,7 @@ os::Task<Releaser::Order> Releaser::order_for(Receipt receipt, const Request& re
   co_await proposer_.prepare_for_marks();
   SeenVersion seen = proposer_.seen_by(receipt, version_in(request));
   Order order{.caller = receipt.caller, .nonce = request.nonce()};
+  order.change.set_seen(request.version());
   order.marks = co_await find(request.marks());
   for (const MarkRef& mark : order.marks) {
     if (mark->standing) seen.consider(mark->standing->version, mark->standing->version_time_ms);

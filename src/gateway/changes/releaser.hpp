@@ -24,7 +24,7 @@ class Releaser {
 
   // A release or a restore, of any number of marks.
   struct Order {
-    ledger::Change change;  // Without marks, a maker or a version.
+    ledger::Change change;  // Without marks or a maker, and with the version that was named.
     protocol::Caller caller;
     uint64_t nonce = 0;
     uint64_t seen = 0;

@@ -60,6 +60,7 @@ class Index {
   const std::map<RecorderId, ledger::MemberRow>& members() const { return members_; }
   // The addresses of the cluster's servers (rule 30), each with the last snapshot that named it.
   const std::map<os::Address, uint64_t>& admitted() const { return admitted_; }
+  bool is_ledger_full() const { return totals_.full(); }
   bool has_purges() const { return totals_.purged_marks() > 0; }
   // How many marks the ledger has purged that are not among marks().
   uint64_t forgotten_purges() const;

@@ -89,7 +89,11 @@ std::optional<MarkState> Mark::assess(unsigned copies) const {
   if (purge() != nullptr || is_binned()) return Summary::RELEASED;
   const KnownHold* best = window();
   if (best == nullptr) return std::nullopt;
-  if (best->being_made && best->copies.empty()) return std::nullopt;
+  // Its holders' reports are on their way. But a list must have every change that was confirmed.
+  if (best->being_made && best->copies.empty())
+    return standing && (standing->version != 0 || !edits.empty())
+               ? std::optional(Summary::UNREACHABLE)
+               : std::nullopt;
   if (reach_of(*best) != Summary::HELD) return reach_of(*best);
   // A hold that is out of reach matters only if it promised more than what is left.
   const StepRange left = joined_window(*this).steps;

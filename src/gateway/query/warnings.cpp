@@ -240,6 +240,11 @@ void warn_of_ledger(GetStatus::Reply& status, const Index& index, const LedgerFe
     status.add_warnings("edits, releases, drains and revocations wait: " + feed.trouble());
     warn_of_full_bins(status, index.fleet());
   }
+  if (index.is_ledger_full()) {
+    status.add_warnings(
+        "the ledger is full, so edits are refused and new marks are not enrolled; purge some marks "
+        "with 'tickrec release --now', or raise the recorders' budgets");
+  }
 }
 
 void warn_of_calendars(GetStatus::Reply& status, const Index& index, const os::Loop& clock,

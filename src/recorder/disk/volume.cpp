@@ -240,7 +240,12 @@ void Volume::require_room(uint64_t bytes, uint64_t limit_bytes) const {
 std::shared_ptr<Segment> Volume::create(Lane lane, uint64_t allocated_bytes) {
   auto segment =
       std::make_shared<Segment>(folder_, Segment::Name{lane, SegmentId{folder_.host.random()}});
-  segment->create(allocated_bytes);
+  try {
+    segment->create(allocated_bytes);
+  } catch (const Error& error) {
+    note_write_failure(error, allocated_bytes);  // As when there is no inode left.
+    throw;
+  }
   segments_.emplace(segment->id(), segment);
   return segment;
 }

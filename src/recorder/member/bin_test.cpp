@@ -205,5 +205,16 @@ TEST_F(Bin, APressOnAShrunkenDiskPurgesOnlyAboutItsOwnSize) {
   EXPECT_EQ(std::ranges::count_if(held, std::bind_front(&Bin::is_purged, this)), 1);
 }
 
+// An open bug: see docs/known-issues.md.
+TEST_F(Bin, DISABLED_NewMarksFillTheShareThoughTheBinIsFullAndThereIsNoQuorum) {
+  start(3);
+  fill_share(machines()[0]);
+  const std::vector<Keep> released = std::exchange(held, {});
+  for (const Keep& request : released) release(request);
+  machines()[1].crash();
+  fill_share(machines()[0]);
+  EXPECT_EQ(held.size(), released.size());
+}
+
 }  // namespace
 }  // namespace tickrec::recorder::testing

@@ -16,6 +16,7 @@ class Coverage {
 
   // Each range is an unbroken log with a checkpoint at its start. None without the build.
   StepSet restorable() const;
+  const StepSet& log() const { return log_; }
   // The last base at or before `step`, or failing that the last shortcut, or else `step` itself.
   Step start_for(Step step) const;
 

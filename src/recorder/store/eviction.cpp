@@ -145,6 +145,7 @@ void take(History& history, const Victim& victim, std::optional<Step> marked = {
   if (victim.piece && victim.piece->first != Piece::BASE)
     return session.remove(victim.piece->first, victim.piece->second);
   StepSet evicted = session.coverage().restorable();
+  StepSet runs = session.coverage().log();  // A base that is elsewhere may restore it.
   if (victim.piece) {
     session.remove(victim.piece->first, victim.piece->second);
   } else if (victim.before || marked) {
@@ -152,8 +153,11 @@ void take(History& history, const Victim& victim, std::optional<Step> marked = {
   } else {
     history.remove(victim.session);
   }
-  if (const StoredSession* left = history.find(victim.session))
+  if (const StoredSession* left = history.find(victim.session)) {
     evicted = evicted.without(left->coverage().restorable());
+    runs = runs.without(left->coverage().log());
+  }
+  evicted.add(runs);
   // Nothing else tells these steps from ones that were lost.
   for (const StepRange steps : evicted.ranges())
     log::info("evicted", "session", victim.session, "first", steps.first, "last", steps.last);

@@ -372,5 +372,22 @@ TEST_F(Evicting, SparesTheStartOfASessionWhoseMarkedStepIsOnlyInItsMark) {
   EXPECT_TRUE(serves(machine, start));
 }
 
+TEST_F(Evicting, LogsTheLogThatHadNoBaseHere) {
+  Room room = new_room();
+  std::vector<Piece> pieces = play(room, 30);
+  std::erase_if(pieces, [](const Piece& each) { return each.kind() == Piece::BASE; });
+  store(machine, room, pieces, true);
+  const std::string session = "session=" + SessionId(room.info.id()).hex();
+  const auto logged = std::make_shared<bool>();
+  log::set_sink([=](std::string_view line) {
+    *logged = *logged || (line.find("evicted") != line.npos && line.find(session) != line.npos);
+  });
+  log::set_level(log::Level::kInfo);
+  flood(machine, 15 * kMB);
+  log::set_level(log::Level::kOff);
+  log::set_sink([](std::string_view line) { fmt::print(stderr, "{}", line); });
+  EXPECT_TRUE(*logged);
+}
+
 }  // namespace
 }  // namespace tickrec::recorder::testing

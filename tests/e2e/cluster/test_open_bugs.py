@@ -6,6 +6,10 @@ from harness import BIN, run
 
 @pytest.mark.xfail(strict=True, reason="docs/known-issues.md describes it")
 @pytest.mark.parametrize("program, test", [
+    ("gateway_test", "Operations.DISABLED_AMarkThatNoHolderHasTimedIsFoundByItsAge"),
+    ("gateway_test", "Operations.DISABLED_AMarkThatLosesEveryCopyWhileNoGatewayRuns*"),
+    ("gateway_test", "Founding.DISABLED_EmptiedRecordersConfirmNothingThoughTheGatewayIsEmptyToo"),
+    ("recorder_test", "Bin.DISABLED_NewMarksFillTheShareThoughTheBinIsFullAndThereIsNoQuorum"),
     ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
 ])
