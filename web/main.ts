@@ -88,6 +88,8 @@ async function show(visit: Visit): Promise<void> {
   if (!visit.signal.aborted) fill(main, view);
 }
 
+// A browser reads a relative one anew whenever the address changes.
+document.querySelector("link[rel=icon]")?.setAttribute("href", address("/icon.svg"));
 document.body.append(h("div", "", topBar(), heartbeatBanner()), main);
 onTokenOfAnotherTab(startAgain);
 onNavigation((visit) => void show(visit));

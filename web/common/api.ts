@@ -1,5 +1,6 @@
 // Calls to the gateway that served this page. docs/api.md has the routes.
 import { sleep } from "./async";
+import { toast } from "./dom";
 import { address, type Params, ROOT } from "./router";
 
 const TOKEN_KEY = `tickrec.token${ROOT}`;
@@ -52,13 +53,17 @@ export function hasToken(): boolean {
 }
 
 /** Takes the token alone, or with any of the settings file that `tickrec token` prints around it. */
+function tokenIn(text: string): string {
+  return /tickrec1-\w+/.exec(text)?.[0] ?? text.replace(/[^!-~]/g, "?");
+}
+
 export function keepToken(text: string): void {
-  localStorage.setItem(TOKEN_KEY, /tickrec1-\w+/.exec(text)?.[0] ?? text.replace(/[^!-~]/g, ""));
+  localStorage.setItem(TOKEN_KEY, tokenIn(text));
 }
 
 /**
  * Removes the token from the address, so that a link copied from there gives no access. A guest's
- * is used only if nobody is signed in.
+ * is used only if nobody is signed in, and one that is refused replaces none.
  */
 export async function takeTokenFromLink(): Promise<void> {
   const fields = new URLSearchParams(location.hash.slice(1));
@@ -67,7 +72,14 @@ export async function takeTokenFromLink(): Promise<void> {
   history.replaceState(null, "", location.pathname + location.search);
   const isWanted =
     fields.has("token") || !hasToken() || (await get("me", {}).then(() => false, isSignedOut));
-  if (isWanted) keepToken(token);
+  if (!isWanted) return;
+  if (hasToken() && (await isRefused(tokenIn(token))))
+    toast("The link's token is not valid, so it was not used.", "bad");
+  else keepToken(token);
+}
+
+function isRefused(token: string): Promise<boolean> {
+  return request("me", {}, {}, token).then(() => false, isSignedOut);
 }
 
 /** Tabs share the token, so one that went on would act for someone else. */
@@ -83,8 +95,12 @@ async function failureOf(response: Response): Promise<ApiError> {
 }
 
 /** Throws ApiError unless the answer is a success. Waits out the rate limit. */
-export async function request(path: string, params: Params, init: RequestInit): Promise<Response> {
-  const token = localStorage.getItem(TOKEN_KEY);
+export async function request(
+  path: string,
+  params: Params,
+  init: RequestInit,
+  token = localStorage.getItem(TOKEN_KEY),
+): Promise<Response> {
   const headers: HeadersInit = token ? { Authorization: `Bearer ${token}` } : {};
   for (let attempt = 1; ; attempt++) {
     const response = await fetch(address(`/api/v1/${path}`, params), { ...init, headers }).catch(

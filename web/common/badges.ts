@@ -1,5 +1,5 @@
 import { type Child, h, link, userText } from "./dom";
-import { duration } from "./format";
+import { dateTime, duration } from "./format";
 import { address } from "./router";
 import type { LedgerPlace, Mark } from "./types";
 
@@ -16,7 +16,6 @@ const STATES: Partial<Record<Mark["state"], [Tone, string]>> = {
   short: ["warn", "It has too few copies, and is being repaired"],
   unreachable: ["bad", "All of its holders are silent"],
   lost: ["bad", "No recorder has a whole copy"],
-  released: ["plain", "It is in the bin, or has been purged"],
 };
 
 export function badge(tone: Tone, title: string, ...children: Child[]): HTMLElement {
@@ -25,6 +24,11 @@ export function badge(tone: Tone, title: string, ...children: Child[]): HTMLElem
 
 /** Its proof, and whatever else is out of the ordinary. */
 export function badgesOf(mark: Mark): Child[] {
+  if (mark.released) {
+    const until = mark.released.until_unix_ms;
+    if (until === null) return [badge("plain", "It cannot be restored", "released and purged")];
+    return [badge("plain", "It is in the bin", `released, kept until ${dateTime(until)}`)];
+  }
   const state = STATES[mark.state];
   const died = mark.origin === "crash" || mark.origin === "hang";
   return [

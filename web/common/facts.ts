@@ -1,5 +1,5 @@
 // A mark's owner, status and ticket, edited in place.
-import { change, get, mayPass } from "./api";
+import { ApiError, change, get, mayPass } from "./api";
 import type { Watched } from "./async";
 import { h, messageOf, toast } from "./dom";
 import type { Binding } from "./keys";
@@ -16,6 +16,12 @@ let unsavedInPage = 0;
 addEventListener("beforeunload", (event) => {
   if (unsavedInPage > 0) event.preventDefault();
 });
+
+/** Of every editor too. */
+let sending: Promise<unknown> = Promise.resolve();
+
+/** Resolves once every edit that has been made so far has its answer. */
+export const editsSent = () => sending;
 
 export class FactsEditor {
   readonly element: HTMLElement;
@@ -34,6 +40,7 @@ export class FactsEditor {
   private readonly seenVersion = { owner: 0, status: 0, ticket: 0 };
   private saving = Promise.resolve();
   private unsaved = 0;
+  private readonly refusals = { owner: 0, status: 0, ticket: 0 };
 
   constructor(private readonly mark: Watched<Mark>) {
     this.inputs.status.setAttribute("list", "statuses");
@@ -53,6 +60,7 @@ export class FactsEditor {
   save(key: Key, value: string): void {
     const path = `marks/${this.mark.value.id}`;
     const was = this.seen[key];
+    const refusals = this.refusals[key];
     this.inputs[key].value = this.seen[key] = value;
     this.inputs[key].classList.add("unsaved");
     this.inputs[key].title = "Not saved yet";
@@ -60,6 +68,8 @@ export class FactsEditor {
     unsavedInPage++;
     this.saving = this.saving.then(async () => {
       try {
+        // It was made before the user could see why the one before it was refused.
+        if (refusals !== this.refusals[key]) throw new Error("The edit before it was refused.");
         const edit = { [key]: value, was: { [key]: was }, version: this.seenVersion[key] };
         this.mark.set(await change<Mark>("PATCH", path, edit));
         this.seenVersion[key] = this.mark.value.version;
@@ -68,6 +78,7 @@ export class FactsEditor {
         // With no answer, only the mark itself can tell.
         const fresh = await get<Mark>(path, {}).catch(() => undefined);
         if (fresh) this.mark.set(fresh);
+        if (error instanceof ApiError && !mayPass(error)) this.refusals[key]++;
         const outcome = mayPass(error) ? "may not be saved" : "was not saved";
         if (!mayPass(error) || !fresh || (fresh.facts[key] ?? "") !== value)
           toast(`The ${key} ${outcome}. ${messageOf(error)}`, "bad");
@@ -77,6 +88,7 @@ export class FactsEditor {
       unsavedInPage--;
       this.show();
     });
+    sending = Promise.all([sending, this.saving]).then(() => undefined);
   }
 
   /** Even from a box that has the focus, unless the user has typed something else since. */
@@ -101,8 +113,9 @@ export class FactsEditor {
 
   private show(): void {
     if (this.unsaved > 0) return;
-    const { facts, version } = this.mark.value;
+    const { facts, version, released } = this.mark.value;
     for (const key of KEYS) {
+      this.inputs[key].disabled = Boolean(released);
       this.inputs[key].classList.remove("unsaved");
       this.inputs[key].title = "";
       if (document.activeElement === this.inputs[key]) continue;

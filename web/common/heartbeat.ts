@@ -30,8 +30,10 @@ export function heartbeatBanner(): HTMLElement {
   const beat = async () => {
     const words = await trouble();
     banner.hidden = words.length === 0;
-    if (words.length === 0) wellAt = Date.now();
-    else fill(banner, ...words, ` What you see may be as old as ${time(wellAt)}.`);
+    if (words.length === 0) return void (wellAt = Date.now());
+    const fresh = h("span", "", ...words, ` What you see may be as old as ${time(wellAt)}.`);
+    // Drawing it again would take the focus from its link.
+    if (!fresh.isEqualNode(banner.firstChild)) fill(banner, fresh);
   };
   poll(new AbortController().signal, () => PAUSE_MS, beat);
   return banner;

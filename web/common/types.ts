@@ -116,6 +116,8 @@ export interface Inspection {
 }
 
 export interface History {
+  first_step: number;
+  last_step: number;
   changes: { step: number; value: Value; absent?: boolean }[];
   more: boolean;
 }

@@ -1,7 +1,8 @@
 // Releasing a mark, and bringing it back from the bin.
-import { change, mayPass } from "../common/api";
-import type { Watched } from "../common/async";
+import { change, get, mayPass } from "../common/api";
+import { poll, type Watched } from "../common/async";
 import { button, h, messageOf, toast, userText } from "../common/dom";
+import { editsSent } from "../common/facts";
 import { dateTime } from "../common/format";
 import { navigate } from "../common/router";
 import type { Mark, Release } from "../common/types";
@@ -20,8 +21,26 @@ function changeButton(label: string, done: string, send: () => Promise<unknown>)
 }
 
 export function releaseButton(mark: Watched<Mark>): HTMLElement {
-  return changeButton("Release", "released", () =>
-    change("DELETE", `marks/${mark.value.id}`, { version: mark.value.version }),
+  const element = changeButton("Release", "released", async () => {
+    await editsSent(); // Or the user's own edit would count as one that they have not seen.
+    await change("DELETE", `marks/${mark.value.id}`, { version: mark.value.version });
+  });
+  mark.watch(({ released }) => (element.style.display = released ? "none" : ""));
+  return element;
+}
+
+/** Shows the mark afresh once someone has purged or restored it. */
+export function followRelease({ id, released }: Mark, signal: AbortSignal): void {
+  poll(
+    signal,
+    () => 3000,
+    async () => {
+      const fresh = await get<Mark>(`marks/${id}`, {}, signal);
+      const isSame =
+        fresh.released &&
+        (fresh.released.until_unix_ms === null) === (released?.until_unix_ms === null);
+      if (!isSame && !signal.aborted) navigate(location.href, "replace");
+    },
   );
 }
 

@@ -1,6 +1,6 @@
 // Every change of one value, as a chart and as a list of steps to jump to.
 import { button, cells, h, table } from "../common/dom";
-import { count } from "../common/format";
+import { count, stepsText } from "../common/format";
 import type { History } from "../common/types";
 import type { Playhead } from "./playhead";
 import { preview } from "./values";
@@ -43,6 +43,11 @@ export function historyOf(title: string, history: History, playhead: Playhead): 
     "div",
     "history",
     h("h3", "", `${title}: ${total}`),
+    h(
+      "p",
+      "dim covered",
+      `In ${stepsText({ first: history.first_step, last: history.last_step })}`,
+    ),
     chart(history, playhead),
     h("div", "changes", table(["Step", "Value"], rows)),
   );

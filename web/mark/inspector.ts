@@ -6,6 +6,7 @@ import { button, cells, fill, h, messageOf, panel, problem, table } from "../com
 import type { Inspection, Value } from "../common/types";
 import { BlameSection } from "./blame";
 import { historyOf } from "./history";
+import type { Rerun } from "./rerun";
 import { type Scene, SIDES } from "./scene";
 import { differ, isScalar, isWithin, join, partsOf, preview, stepsOf, withLeftOut } from "./values";
 
@@ -93,12 +94,16 @@ export class Inspector {
   private async refresh(): Promise<void> {
     const { films, playhead } = this.scene;
     const [step, path] = [playhead.step.value, this.scene.path.value];
-    const orWhyNot = (error: unknown) => {
-      if (isBadPath(error)) return error;
-      throw error;
+    // The path is to blame only if that side's world can be had: its build may be gone.
+    const orWhyNot = async (rerun: Rerun, error: unknown) => {
+      if (!isBadPath(error) || !path) throw error;
+      await rerun.inspect(step, "");
+      return error;
     };
     try {
-      const asked = films.map(({ rerun }) => rerun.inspect(step, path).catch(orWhyNot));
+      const asked = films.map(({ rerun }) =>
+        rerun.inspect(step, path).catch((error: unknown) => orWhyNot(rerun, error)),
+      );
       const answers = await Promise.all(asked);
       if (path === this.scene.path.value) this.show(path, answers);
       const [original] = answers;

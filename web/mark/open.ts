@@ -127,6 +127,18 @@ function keepFresh({ mark, surroundings, held, signal }: Scene): void {
   );
 }
 
+/** As in `tickrec rerun`, the window gives whichever end a link leaves open. */
+function stepsChosen({ window }: Mark, held: Steps, query: URLSearchParams): Steps | undefined {
+  if (!query.has("build") || (!query.has("from") && !query.has("to"))) return undefined;
+  const ends = {
+    from: query.get("from") ?? String(window.first),
+    to: query.get("to") ?? String(window.last),
+  };
+  const chosen = stretchIn(new URLSearchParams(ends), held);
+  if (!chosen) toast("The link's steps make no sense, so the mark's window is compared.", "bad");
+  return chosen;
+}
+
 const afreshIn = (query: URLSearchParams) => (query.get("afresh") === "1" ? 1 : undefined);
 
 /**
@@ -163,7 +175,7 @@ export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
   const { query, signal } = visit;
   const surroundings = await surroundingsOf(mark, signal);
   const held = heldSteps(mark, surroundings);
-  const chosen = stretchIn(query, held);
+  const chosen = stepsChosen(mark, held, query);
   const { report, awaited } = await comparisonOf(mark, chosen, visit);
   const build = report?.build;
   const afresh = report && afreshIn(query);

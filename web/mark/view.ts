@@ -6,7 +6,7 @@ import { type Binding, bindKeys } from "../common/keys";
 import type { Visit } from "../common/router";
 import type { Mark, Me } from "../common/types";
 import { actionsPanel } from "./actions";
-import { releaseButton, releasedNotice } from "./bin";
+import { followRelease, releaseButton, releasedNotice } from "./bin";
 import { Camera } from "./camera";
 import { commandsPanel, rerunCommand } from "./commands";
 import { awaitedBanner, differencePanel, patchChooser } from "./compare";
@@ -108,7 +108,10 @@ function lookKeys(
 export async function markView(id: string, me: Me, visit: Visit): Promise<HTMLElement> {
   const found = await get<Mark>(`marks/${id}`, {}, visit.signal);
   setTitle(found.note || "Mark");
-  if (found.released) return releasedNotice(found, found.released);
+  if (found.released) {
+    followRelease(found, visit.signal);
+    return releasedNotice(found, found.released);
+  }
   const { scene, missedStep, report } = await openMark(found, visit);
   const { mark, films, path } = scene;
   keepAddress(scene);

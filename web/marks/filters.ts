@@ -8,7 +8,7 @@ export type Filters = Record<string, string>;
 
 const TYPING_PAUSE_MS = 150;
 /** These get a box only when the address has them. */
-const RARE = ["id", "session", "build", "holder", "older_than"];
+const RARE = ["id", "session", "build", "holder", "short_without", "older_than"];
 
 function choice(name: string, any: string, options: [value: string, label: string][]) {
   const all = [["", any] as const, ...options];

@@ -38,8 +38,13 @@ function rowOf(first: Mark, { spansRooms }: Section): Row {
     first.session && h("span", "", (spansRooms ? dateTime : time)(first.made_unix_ms)),
     first.session && h("span", "", `step ${first.step}`),
     h("code", "", shortId(first.id)),
-    ...tagsOf(first),
   );
+  let tags: HTMLElement[] = [];
+  mark.watch((now) => {
+    if (tags.map((tag) => tag.textContent).join("\n") === now.tags.join("\n")) return;
+    for (const tag of tags) tag.remove();
+    byline.append(...(tags = tagsOf(now)));
+  });
   const summary = h("div", "summary", link(href, "note", noteOf(first)), byline);
   const element = h("article", "mark-row", thumbnail, summary, badges, editor.element);
   return { mark, element, thumbnail, editor, isListed: true };

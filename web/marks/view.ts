@@ -20,6 +20,8 @@ const PAUSE_LIMITS_MS = [3000, 30_000] as const;
 interface Page {
   list: MarkList;
   sections: Section[];
+  /** Changes whenever the groups do. Empty for a list by room. */
+  grouping: string;
 }
 
 /** So that coming back from a mark carries on where triage left off. */
@@ -43,6 +45,7 @@ class Results {
   rows: MarkRows | undefined;
   pauseMs: number = PAUSE_LIMITS_MS[0];
   private params: Params = {};
+  private grouping = "";
   private showing = new AbortController();
   private readonly news = h("span", "");
   private readonly total = h("strong", "");
@@ -87,16 +90,26 @@ class Results {
     const fresh = await rows.update(listing);
     if (rows !== this.rows) return;
     this.showCounts(await listing);
-    const label = `Show ${count(fresh, "new mark")}`;
-    fill(this.news, fresh > 0 && button("primary", () => void this.show(), label));
+    const isRegrouped =
+      fresh === 0 &&
+      this.grouping !== "" &&
+      (await this.arrange(await listing, signal)).grouping !== this.grouping;
+    if (rows !== this.rows) return;
+    const label = isRegrouped ? "Show new groups" : `Show ${count(fresh, "new mark")}`;
+    fill(this.news, (fresh > 0 || isRegrouped) && button("primary", () => void this.show(), label));
   }
 
   private async load(signal: AbortSignal): Promise<Page> {
+    return this.arrange(await this.search(signal), signal);
+  }
+
+  private async arrange(list: MarkList, signal: AbortSignal): Promise<Page> {
     const { params } = this;
-    const list = await this.search(signal);
-    if (!params["group"] || list.marks.length === 0) return { list, sections: byRoom(list.marks) };
+    if (!params["group"] || params["group"] === "false" || list.marks.length === 0)
+      return { list, sections: byRoom(list.marks), grouping: "" };
     const whole = { ...params, after: undefined, limit: PAGE_MARKS };
-    return { list, sections: byBug(list.marks, await get<MarkGroups>("marks", whole, signal)) };
+    const found = await get<MarkGroups>("marks", whole, signal);
+    return { list, sections: byBug(list.marks, found), grouping: JSON.stringify(found.groups) };
   }
 
   private async search(signal: AbortSignal): Promise<MarkList> {
@@ -122,7 +135,7 @@ class Results {
   }
 
   /** The selection of `before` carries over, or none does: a key must never edit another mark. */
-  private draw({ list, sections }: Page, signal: AbortSignal, before?: MarkRows): void {
+  private draw({ list, sections, grouping }: Page, signal: AbortSignal, before?: MarkRows): void {
     const { marks, total, next } = list;
     const page = (after: string, label: string) =>
       link(address("/", { ...this.params, after }), "button", label);
@@ -131,6 +144,7 @@ class Results {
       next && page(next, "Older →"),
     ];
     this.showCounts(list);
+    this.grouping = grouping;
     this.rows = new MarkRows(sections, signal);
     fill(this.news);
     fill(
