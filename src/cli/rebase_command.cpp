@@ -62,8 +62,8 @@ Json rebase_mark(rerun::Recording& recording, const rerun::Trial& trial,
             {"converted", result.is_converted},
             {"carried_over", result.notes},
             {"from_mark", to_hex(recording.mark()->id())},
-            {"first_step", trial.steps.first.number()},
-            {"last_step", trial.steps.last.number()},
+            {"first_step", result.steps.first.number()},
+            {"last_step", result.steps.last.number()},
             {"mark", nullptr},
             {"file", nullptr},
             {"problems", Json::array()}};
@@ -248,6 +248,7 @@ struct Rebase {
         return {{"outcome", "up_to_date"}, {"reason", "It is of that build already."}};
       rerun::Trial own = trial;
       own.steps = recording->steps(target.choice);
+      own.first_step_is_chosen = target.choice.from.has_value();
       rerun::RebaseOptions options = for_all;
       options.check_beside = check_beside(entry.name);
       return rebase_mark(*recording, own, options,

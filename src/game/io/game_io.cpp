@@ -80,6 +80,10 @@ std::map<std::string, uint64_t> GameIo::other_settings() const {
 
 bool GameIo::has_left_other_files() const { return sources_->state.changes.has_any_departed(); }
 
+uint64_t GameIo::take_digest_of_decoded_inputs() {
+  return std::exchange(sources_->state.own_inputs, 0);
+}
+
 void GameIo::get_unfinished_results_from(ingame::PackResults* pack) {
   sources_->state.log.get_unfinished_results_from(pack);
 }

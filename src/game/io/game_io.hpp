@@ -80,6 +80,9 @@ class GameIo {
   std::map<std::string, uint64_t> other_settings() const;
   // Whether a step has done anything to a file that the live room did not.
   bool has_left_other_files() const;
+  // Of what a re-run has given to tickrec_put_input() since the last call. It takes the live
+  // room's inputs instead.
+  uint64_t take_digest_of_decoded_inputs();
 
   // ---- For the Game ----
   void get_unfinished_results_from(ingame::PackResults* pack);

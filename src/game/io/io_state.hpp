@@ -89,6 +89,7 @@ struct IoState {
   MachineFiles machine;
   OutsideCalls outside_calls;
   std::deque<Bytes> decoded_inputs;  // Those that a live server has yet to take.
+  uint64_t own_inputs = 0;           // A digest of those that a re-run has decoded itself.
   ReadingLog log;
   FileChanges changes;
   std::optional<HeldFiles> held_files;  // These two are for an engine that owns its memory.

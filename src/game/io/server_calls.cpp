@@ -1,5 +1,7 @@
 #include "game/io/server_calls.hpp"
 
+#include <xxhash.h>
+
 #include "game/io/machine_names.hpp"
 
 namespace tickrec::game {
@@ -85,7 +87,12 @@ int64_t sync_outside(IoSource& io, const IoCall& call) {
 // Rule 36: a re-run is given the inputs that the live room decoded, whatever it decodes itself.
 int64_t put_input(IoSource& io, const IoCall& call) {
   std::deque<Bytes>& inputs = io.state.decoded_inputs;
-  if (io.is_live()) inputs.emplace_back(call.bytes());
+  if (io.is_live()) {
+    inputs.emplace_back(call.bytes());
+  } else {
+    uint64_t& digest = io.state.own_inputs;
+    digest = XXH64(call.bytes().data(), call.bytes().size(), digest);
+  }
   if (inputs.size() > kMostUntakenInputs) inputs.pop_front();
   return 0;
 }

@@ -12,6 +12,7 @@
 #include "game/elf/pieces.hpp"
 #include "game/io/game_io.hpp"
 #include "game/loader/game.hpp"
+#include "game/server/wire.hpp"
 #include "rerun/process/absent_chunks.hpp"
 #include "rerun/process/changed_lines.hpp"
 #include "rerun/process/channel.hpp"
@@ -41,6 +42,15 @@ capture::MemoryFile inherited(int fd) {
 }
 
 void end_parents_nap() { send(kSignalFd, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL); }
+
+std::optional<uint32_t> exit_code_in(BytesView packed_messages) {
+  for (game::Message message : game::unpack_messages(packed_messages)) {
+    if (message.client != 0) continue;
+    const auto order = server_wire::take<server_wire::Order>(message.data);
+    if (order.kind == server_wire::Order::Kind::kExit) return order.number;
+  }
+  return std::nullopt;
+}
 
 class Child {
  public:
@@ -242,6 +252,9 @@ class Child {
 
   void note(const Order& order, const game::Outgoing& outgoing) {
     answer_.set_digest(static_cast<uint64_t>(outgoing.digest));
+    answer_.set_decoded_inputs(game_->io().take_digest_of_decoded_inputs());
+    if (const auto code = order.with_exit() ? exit_code_in(outgoing.packed) : std::nullopt)
+      answer_.set_exit_code(*code);
     answer_.set_readings(std::exchange(readings_, {}));
     for (auto& [asker, readings] : game_->io().take_asked_again())
       (*answer_.mutable_asked_again())[asker] = std::move(readings);

@@ -18,6 +18,9 @@ namespace {
 
 constexpr size_t kReadingBytesInOrder = limits::kMessageBytes / 4;
 constexpr os::Duration kStartTimeout = std::chrono::minutes(2);
+// A re-run has one thread for a room's jobs, and may be on a slower machine. The limit is only for
+// a build that is not deterministic.
+constexpr int kTimeoutsForFinishedStep = 60;
 // Even the lowest priority gets a turn sooner on a busy machine. A new process may then be luckier.
 constexpr os::Duration kLongestHold = std::chrono::seconds(10);
 // A process closes its channel only after it has freed its memory, so it ends a moment later.
@@ -187,22 +190,24 @@ Answer Player::receive(std::string_view occasion) {
   }
 }
 
-Answer Player::receive_step(Step step) {
+Answer Player::receive_step(Step step, bool is_known_to_finish) {
+  const os::Duration timeout =
+      options_.step_timeout *
+      (is_known_to_finish && step != options_.stalled_step ? kTimeoutsForFinishedStep : 1);
   const auto crashed = [&](const std::string& why, uint64_t trap = 0) {
     return Stopped(
         {Stop::Kind::kCrashed, step, fmt::format("crashed in step {} ({})", step, why), trap});
   };
   try {
-    Answer answer = receive_within(options_.step_timeout);
+    Answer answer = receive_within(timeout);
     if (answer.cause() != 0) throw crashed(printable(answer.error()), answer.trap());
     return answer;
   } catch (const Channel::Closed&) {
     throw crashed("it " + how_it_ended());
   } catch (const Channel::TimedOut&) {
     kill();
-    throw Stopped(
-        {Stop::Kind::kHung, step,
-         fmt::format("was still in step {} after {}", step, text_of(options_.step_timeout))});
+    throw Stopped({Stop::Kind::kHung, step,
+                   fmt::format("was still in step {} after {}", step, text_of(timeout))});
   }
 }
 

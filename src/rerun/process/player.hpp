@@ -16,6 +16,8 @@ using Imports = std::set<std::string, std::less<>>;
 
 struct PlayerOptions {
   os::Duration step_timeout = std::chrono::seconds(10);
+  // The step of a hang's mark. The original gets no longer for it, though the room came out of it.
+  std::optional<Step> stalled_step;
   // For loading and creating. By default, two minutes or `step_timeout`.
   std::optional<os::Duration> start_timeout;
   bool show_output = false;  // What the game prints goes to standard error, or else nowhere.
@@ -76,8 +78,8 @@ class Player {
   // Throws what the child reports, or GameDidNotStart. `occasion` is like "while loading".
   // Both throw Interrupted for what is not the game's doing.
   Answer receive(std::string_view occasion);
-  // Throws Stopped.
-  Answer receive_step(Step step);
+  // Throws Stopped. A step that this build is known to finish gets much longer than `step_timeout`.
+  Answer receive_step(Step step, bool is_known_to_finish = false);
 
  private:
   void start(int world_fd);

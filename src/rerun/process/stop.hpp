@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <string>
 
 #include "base/error.hpp"
@@ -18,6 +19,15 @@ struct Stop {
   bool lacks_reading = false;  // It diverged by asking for what the live room did not.
 };
 
+// A server has ended by itself. A replay goes on, with steps in which nothing happens.
+struct ServerExit {
+  Step step;
+  uint32_t code = 0;
+
+  // Completes "the game ...".
+  std::string how() const { return fmt::format("exited with code {} in step {}", code, step); }
+};
+
 // Thrown to a caller that only wanted the world, and caught by one that reports on builds.
 class Stopped : public Error {
  public:
@@ -31,6 +41,19 @@ class Stopped : public Error {
   }
 
   Stop stop_;
+};
+
+// A patch was taken to hang in a step that is slow in the original too.
+class NeedsLongerSteps : public Error {
+ public:
+  NeedsLongerSteps(const Stop& stop, std::chrono::milliseconds timeout)
+      : Error(Cause::kUnavailable,
+              "the game " + stop.how + "; allow it longer with --step-timeout"),
+        timeout_(timeout) {}
+  std::chrono::milliseconds timeout() const { return timeout_; }
+
+ private:
+  std::chrono::milliseconds timeout_;
 };
 
 // A build crashed, hung or gave up while it was loading or creating its world.

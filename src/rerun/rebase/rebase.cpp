@@ -9,6 +9,7 @@
 #include "rerun/rebase/rename_file.hpp"
 #include "rerun/source/transfer.hpp"
 #include "rerun/trial/patched_pair.hpp"
+#include "rerun/trial/proof.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -48,6 +49,24 @@ std::string how_it_departs(const Report& report) {
   const types::Difference& first = report.first_difference->fields.front();
   return fmt::format("in step {} {} is {}, and was {}.", report.first_difference->step, first.path,
                      first.patched, first.original);
+}
+
+// The new mark stands for the old one, so its steps must have the bug: a pass, and then the
+// failure. Gives a clause if they may not.
+std::optional<std::string> why_bug_is_lost(const Report& report, Step first,
+                                           const Recording& recording) {
+  const Side& ours = report.original;
+  if (first != Step(0) && first_failure_of(ours) == first)
+    return fmt::format("the check fails from the first step on, so its cause is before step {}.",
+                       first);
+  const StepRange window = recording.window();
+  const auto origin = recording.mark()->origin();
+  const bool has_a_test =
+      ours.check || origin == format::MarkInfo::CRASH || origin == format::MarkInfo::HANG;
+  if (has_a_test && !ours.first_failure() &&
+      (first > window.first || report.steps.last < window.last))
+    return "the original does not fail in these steps, which leave some of the mark's out.";
+  return std::nullopt;
 }
 
 // Rule 23. The explanation is a clause that ends in a full stop.
@@ -111,6 +130,13 @@ std::optional<Accepted> try_world(const std::function<Snapshot()>& make, std::st
     const Report report =
         play_pair(occasion.recording, occasion.trial, start, occasion.patch_player, {});
     result.evidence = judge(report, recorded.step, clause);
+    result.starts_spoilt =
+        recorded.step != Step(0) && first_failure_of(report.original) == recorded.step;
+    const auto lost = why_bug_is_lost(report, recorded.step, occasion.recording);
+    if (result.evidence && lost) {
+      result.evidence.reset();
+      clause = *lost;
+    }
     if (result.evidence)
       accepted = {*std::move(world), first_failure_of(*report.patched).has_value()};
   }
@@ -132,7 +158,7 @@ std::optional<Accepted> find_world(const Occasion& occasion,
       std::ranges::move(other_set_up(recorded, occasion, result.notes),
                         std::back_inserter(result.notes));
   }
-  if (!found && occasion.recording.reaches({Step(0), trial.steps.last})) {
+  if (!found && !result.starts_spoilt && occasion.recording.reaches({Step(0), trial.steps.last})) {
     if (trial.announce && !result.explanation.empty())
       trial.announce(result.explanation + " The build will now play from step 0.");
     found = try_world([&] { return play_from_step_0(occasion); }, "Played from step 0", recorded,
@@ -146,7 +172,7 @@ std::string advice_for(const Trial& trial) {
   if (!trial.check)
     return "If the build is meant to play otherwise, give a --check that the bug fails.";
   return "Use a build that still has the bug and is nearer to the recorded one, name renamed "
-         "fields with --renamed, or start nearer to the bug with --from.";
+         "fields with --renamed, or start shortly before the bug with --from.";
 }
 
 protocol::EditValues edits_for_new_mark(protocol::EditValues edits, const MarkId& old_mark,
@@ -197,6 +223,7 @@ Rebased rebase(Recording& recording, Trial trial, const RebaseOptions& options, 
     fail(Cause::kInvalid, "a rebase needs steps to play; give --from an earlier step");
   const protocol::EditValues edits = latest_values(recording.facts());
   Rebased result{.check = options.check_beside ? options.check_beside : kept_check(edits)};
+  result.steps = trial.steps;
   const bool uses_own_check = !trial.check;
   if (uses_own_check) trial.check = result.check;  // The occasion must know that there is one.
   const Occasion occasion(recording, trial);
@@ -207,8 +234,17 @@ Rebased rebase(Recording& recording, Trial trial, const RebaseOptions& options, 
   if (uses_own_check) trial.check = result.check;
 
   const std::optional<Accepted> accepted = find_world(occasion, renames, result);
+  if (!accepted && result.starts_spoilt && !trial.first_step_is_chosen) {
+    Trial longer = trial;
+    if (uses_own_check) longer.check.reset();
+    longer.steps.first = earliest_start(recording, trial.steps);
+    longer.first_step_is_chosen = true;
+    if (longer.steps.first < trial.steps.first)
+      return rebase(recording, std::move(longer), options, random, file);
+  }
   if (!accepted) {
-    result.advice = advice_for(trial);
+    result.advice = result.starts_spoilt ? "Start with --from at a step in which the check holds."
+                                         : advice_for(trial);
     return result;
   }
 

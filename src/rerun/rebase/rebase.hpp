@@ -20,6 +20,8 @@ struct Rebased {
   std::string advice;              // If there is no evidence.
   std::vector<std::string> notes;  // Clauses, such as "Enemy::armour is new".
   bool is_converted = false;       // Otherwise the build has made its own world, from step 0.
+  bool starts_spoilt = false;      // The original fails the check in the first world already.
+  StepRange steps;  // They start before those that were asked for, if the failure does.
   MarkId mark;
   std::optional<CheckSource> check;  // What the new mark is to be tested by.
   std::string why_no_check;          // A clause, if it cannot keep that among its edits.

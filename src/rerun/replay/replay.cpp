@@ -1,6 +1,7 @@
 #include "rerun/replay/replay.hpp"
 
 #include "game/io/game_io.hpp"
+#include "game/server/config.hpp"
 #include "rerun/replay/first_answers.hpp"
 #include "rerun/replay/later_segments.hpp"
 
@@ -30,7 +31,8 @@ Replay::Replay(Recording& recording, StepRange steps, const ReplayOptions& optio
                           player_->world().file(),
                           first_split_ ? Restoring::kForSplitting : options.restoring)),
       step_(opening_.step),
-      ordered_(step_) {
+      ordered_(step_),
+      is_a_servers_(server_wire::Config::is_a_servers(session_.config())) {
   if (library != nullptr) opening_.library = *library;
   if (!at_end()) first_answers_ = find_first_answers(recording, next_record(), steps.last);
   resume();
@@ -52,7 +54,8 @@ Replay::Replay(const format::SessionInfo& session, Snapshot snapshot, StepRange 
                std::move(snapshot.log_cursor)},
       program_(std::move(snapshot.program)),
       step_(opening_.step),
-      ordered_(step_) {
+      ordered_(step_),
+      is_a_servers_(server_wire::Config::is_a_servers(session_.config())) {
   TICKREC_ASSERT(step_ <= steps.first);
   if (!snapshot.world) {
     create(snapshot.seed);
@@ -173,6 +176,7 @@ Order Replay::order_for(Order::Kind kind, Step step) const {
   Order order;
   order.set_kind(kind);
   order.set_step(step.number());
+  order.set_with_exit(is_a_servers_);
   if (step >= steps_.first) {
     order.set_with_hash(options_.verify || options_.watch);
     order.set_with_world(options_.watch);
@@ -224,6 +228,7 @@ void Replay::advance() {
   was_played_ = true;
   opening_.log_cursor.forget_before(step_);
   ++step_;
+  if (answer_.has_exit_code()) exit_ = {step_, answer_.exit_code()};
   if (options_.verify) verify();
   check_the_rest_in_time();
 }
@@ -236,7 +241,8 @@ Answer Replay::receive_next_step() {
   run_ahead();
   const bool is_seen = options_.watch && step_ + 1 >= steps_.first && !answer_.withholds_world();
   if (!is_seen && !options_.drawn) player_->nap();
-  return player_->receive_step(step_ + 1);
+  return player_->receive_step(step_ + 1, options_.verify && !options_.player.is_patch &&
+                                              next_record().messages.has_value());
 }
 
 void Replay::stop_watching() {

@@ -100,6 +100,7 @@ class Replay {
   const StepRecord& next_record() { return opening_.log_cursor.at(step_ + 1); }
   // The hash, messages, changed pages and shapes of this step.
   const Answer& answer() const { return answer_; }
+  const std::optional<ServerExit>& exit() const { return exit_; }  // If it has played one.
   // False for a step that was restored, whose messages are therefore not known.
   bool was_played() const { return was_played_; }
   types::WorldView world() const;
@@ -137,6 +138,8 @@ class Replay {
   Step step_;
   Step ordered_;  // The last step that the game was told to run.
   Answer answer_;
+  const bool is_a_servers_;
+  std::optional<ServerExit> exit_;
   types::SideMemory side_memory_;
   std::shared_ptr<const Bytes> first_answers_;
   std::shared_ptr<const std::map<uint64_t, Bytes>> own_answers_;

@@ -199,14 +199,24 @@ class Rounds {
         std::ranges::count_if(std::span(results).subspan(1), [](const PlayResult& one) {
           return one.ending.kind == kFinished && one.ending.steps_passed > 0;
         });
-    const auto long_plays = std::span(results).subspan(1, kLongPlays);
-    if (std::ranges::all_of(long_plays, [&](const PlayResult& one) {
-          return one.ending.kind == kCutShort && !plays_.got_through(one.ending, 2);
-        })) {
-      found_.cut_short_too_soon = long_plays.front().ending;
-    }
     const auto failed = std::ranges::find_if(results, &Ending::is_failure, &PlayResult::ending);
-    if (failed != results.end()) note_failure(std::move(*failed));
+    if (failed != results.end()) return note_failure(std::move(*failed));
+    require_laps(std::span(results).subspan(1, kLongPlays));
+  }
+
+  // Only a long play that was tested after its first lap shows that the bug is not just put off.
+  void require_laps(std::span<const PlayResult> long_plays) {
+    const auto has_two_laps = [&](const PlayResult& one) {
+      return plays_.got_through(one.ending, 2);
+    };
+    const Ending& example = long_plays.front().ending;
+    if (std::ranges::any_of(long_plays, has_two_laps)) return;
+    if (example.kind == kCutShort) {
+      found_.cut_short_too_soon = example;
+    } else {
+      found_.why_no_laps =
+          fmt::format("both builds crash or hang too soon, as in step {}", example.step);
+    }
   }
 
   Plays& plays_;
@@ -263,7 +273,10 @@ OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Pa
   if (server_wire::Config::is_a_servers(recording.session().config()))
     terms.near_start = terms.start;
   Plays plays(recording, trial, run.start.value(), run.patch_player, terms);
-  const bool has_new_rooms = search != Search::kForFailures && plays.add_other_rooms(recording);
+  const bool has_new_rooms = search != Search::kForFailures &&
+                             search != Search::kForEscapesNearby &&
+                             plays.add_other_rooms(recording);
+  if (search == Search::kForEscapesNearby) search = Search::kForEscapesToo;
   const bool tries_step_0 = report.untried && !trial.first_step_is_chosen &&
                             report.started_afresh.empty() &&
                             is_early(recording, report.steps.last) && plays.add_session(recording);

@@ -25,6 +25,8 @@ struct OtherPlays {
   Ending last_cut_short;
   // If that is so just after the bug on the recorded inputs, or early in every long play.
   std::optional<Ending> cut_short_too_soon;
+  // A clause, if for another reason no long play has tested a second lap.
+  std::optional<std::string> why_no_laps;
   std::optional<FailedPlay> failure;  // The patch's first, which ends the search.
   // Whether a patch that took the world over also passes the steps when it plays all before them.
   // Nothing if that was not tried, or could not be told. If not, there is a `failure`.
@@ -47,12 +49,13 @@ enum class Search : uint8_t {
   kForFailures,       // Of the patch. Only it plays, and only in the recorded room.
   kForRecurrenceToo,  // In other rooms too. The original plays until the bug is seen to recur.
   kForEscapesToo,     // For a patch that nothing else speaks for.
+  kForEscapesNearby,  // The same, but only in the recorded room, which has another bug earlier.
 };
 
 // Whether the session is kept from its start to `last`, and that is short enough to play unasked.
 bool can_replay_from_step_0(Recording& recording, Step last);
 
-// `run` is of a patch that passes where the original first fails, in `failure`. The result does
+// `run` is of a patch that passes where the original fails, in `failure`. The result does
 // not depend on the machine or on `trial.jobs`.
 OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const PatchRun& run,
                               Step failure, Search search,

@@ -18,6 +18,14 @@ std::string failure_of(const Json& check) {
                      check.at("message").get<std::string>());
 }
 
+// Rule 21. What follows `summary`, if the report rests on the recorded world alone.
+std::string limit_of(const Json& report, std::string_view summary) {
+  if (report.at("question") != "window" || report.at("method") == name_of(Method::kFromStep0))
+    return "";
+  return fmt::format("{} It was tried only from the recorded world of step {}.",
+                     summary.ends_with('.') ? "" : ".", report.at("first_step").get<uint64_t>());
+}
+
 }  // namespace
 
 Json full_report(Recording& recording, const Trial& trial) {
@@ -52,7 +60,8 @@ void Case::judge(Json new_report) {
   report = std::move(new_report);
   const Json& proof = report.at("proof");
   const bool is_a_proof = !proof.is_null() && !is(proof.at("verdict"), Verdict::kNotReproduced);
-  const Json& subject = report.at(report.at("patched").is_null() ? "original" : "patched");
+  const bool is_patched = !report.at("patched").is_null();
+  const Json& subject = report.at(is_patched ? "patched" : "original");
   const Json& check = subject.at("check");
   const std::string text = report.at("text");
   const bool is_of_a_crash = !report.at("original").at("stop").is_null();
@@ -66,7 +75,7 @@ void Case::judge(Json new_report) {
     outcome = kError;
   } else if (is(verdict, Verdict::kInconclusive)) {
     outcome = kInconclusive;
-  } else if (!subject.at("stop").is_null()) {
+  } else if (is_patched && !subject.at("stop").is_null()) {
     summary = "The game " + subject.at("stop").at("how").get<std::string>();
   } else if (has_check && !check.at("first_failure").is_null()) {
     summary = failure_of(check);
@@ -84,6 +93,8 @@ void Case::judge(Json new_report) {
     summary = fmt::format("The check was exercised {} times.", exercised);
     if (exercised > 0) outcome = kPassed;
   }
+  if (is_patched && !is_a_proof && outcome != kError && outcome != kInconclusive)
+    summary += limit_of(report, summary);
 }
 
 std::string_view name_of(Case::Outcome outcome) {

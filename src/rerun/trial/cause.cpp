@@ -22,7 +22,8 @@ Trial quietly(Trial trial, StepRange steps) {
   return trial;
 }
 
-// Whether the patch passes the failure if it takes over at `start`. Nothing if that cannot be told.
+}  // namespace
+
 std::optional<bool> passes_from(Recording& recording, const Trial& trial, Step start, Step failure,
                                 StageTimes& stage_times) {
   if (start == Step(0) || start >= failure) return std::nullopt;
@@ -36,8 +37,6 @@ std::optional<bool> passes_from(Recording& recording, const Trial& trial, Step s
     return std::nullopt;
   return !report.patched->first_failure();
 }
-
-}  // namespace
 
 bool first_changes_the_failure(Recording& recording, const Trial& trial, const Report& report,
                                Step failure, StageTimes& stage_times) {

@@ -19,7 +19,39 @@ size_t count_of(const Action& like, const Play& play) {
   return count;
 }
 
+// From that step on, those of the kinds that it has, but for inputs, joins and leaves. False if
+// none.
+bool leave_out_events(Play& play, Step from) {
+  std::set<uint16_t> kinds;
+  for (const Action& action :
+       unpack_actions(play.records[from - play.records.front().step].actions))
+    kinds.insert(action.kind);
+  for (const uint16_t kind : {TICKREC_ACTION_INPUT, TICKREC_ACTION_JOIN, TICKREC_ACTION_LEAVE})
+    kinds.erase(kind);
+  for (StepRecord& record : play.records) {
+    if (record.step < from) continue;
+    Bytes kept;
+    for (const Action& action : unpack_actions(record.actions)) {
+      if (!kinds.contains(action.kind)) append_action(kept, action);
+    }
+    record.actions = std::move(kept);
+  }
+  return !kinds.empty();
+}
+
 }  // namespace
+
+// Both builds may stop at the repeat of what no room has twice, such as a backend's reply. The laps
+// are then played without that.
+PlayResult Plays::try_laps(Contenders& lane, Play play) const {
+  for (;;) {
+    PlayResult result = try_patch(lane, play, Excuse::kStopInThatStep);
+    const Step step = result.ending.step;
+    if (result.ending.kind != kSaysNothing || step <= window_.records.back().step ||
+        got_through(result.ending, 2) || !leave_out_events(play, step))
+      return result;
+  }
+}
 
 Play Plays::long_play(size_t number, const Meanings& meanings) const {
   return {nudge_in_laps(window_.records, earlier_joins_, kLaps * window_.steps, number, meanings),
@@ -97,7 +129,7 @@ void Plays::try_without(Contenders& lane, const std::set<uint16_t>& leave_kinds)
 // original must fail at that repeat too, and the kind must not be one that sets the bug off: to
 // fail at its second use is just what half a fix does.
 PlayResult Plays::try_long_play(Contenders& lane, size_t number, Meanings meanings) const {
-  PlayResult result = try_patch(lane, long_play(number, meanings), Excuse::kStopInThatStep);
+  PlayResult result = try_laps(lane, long_play(number, meanings));
   if (!result.ending.is_failure()) return result;
   OwnStays& taken = meanings.stays;
   taken.joins = own_stays_.joins;
@@ -129,7 +161,7 @@ PlayResult Plays::try_with_comebacks(Contenders& lane, size_t number, Meanings m
     if (count_of(leave, play) + 1 < count_of(leave, without.play)) return without;
   }
   PlayResult with = try_long_play(lane, number, std::move(meanings));
-  return got_through(with.ending, 2) ? with : without;
+  return with.ending.kind != kSaysNothing && got_through(with.ending, 2) ? with : without;
 }
 
 // A player who has left may linger, and a later repeat may come after the bug. So several are

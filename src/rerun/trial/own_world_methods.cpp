@@ -39,6 +39,9 @@ std::optional<Snapshot> reach(const Snapshot& recorded, const PatchedStart& from
       if (trial.progress) trial.progress(patched.step(), trial.steps);
       if (patched.at_end()) break;
     }
+    // A snapshot has only the world.
+    if (patched.answer().has_left_other_files() || !patched.answer().other_settings().empty())
+      return std::nullopt;
     Snapshot reached = patched.snapshot();
     if (have_same_values(recorded.view(), reached.view(), from_0.comparing)) return reached;
   } catch (const Stopped&) {

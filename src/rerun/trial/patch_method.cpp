@@ -32,6 +32,10 @@ PlayerOptions for_patch(PlayerOptions player, const format::SessionInfo& session
 
 }  // namespace
 
+bool PatchedStart::decodes_inputs() const {
+  return original.program->file().symbol_named("tickrec_put_input") != nullptr;
+}
+
 Occasion::Occasion(Recording& recording, const Trial& trial)
     : recording(recording),
       trial(trial),

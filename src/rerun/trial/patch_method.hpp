@@ -18,7 +18,11 @@ struct PatchedStart {
   bool has_side_memory = false;
   // If set, it is asked after a play. An obstacle that shows only then voids the report.
   std::function<std::vector<Obstacle>(const Report&)> obstacles_behind;
+  // A graft that opens a room of its own. The same hash then means the same world.
+  bool has_recorded_addresses = false;
 
+  // Whether the original must play too, since the log does not say in which step it decodes what.
+  bool decodes_inputs() const;
   // If so, the patched build's hashes can be held against the live room's.
   bool has_recorded_world() const { return patched.world && patched.world == original.world; }
 };

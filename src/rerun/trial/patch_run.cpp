@@ -47,7 +47,8 @@ void describe_start(const Occasion& occasion, PatchRun& run) {
 bool can_play_intervals(const Occasion& occasion, const PatchedStart& start) {
   const Trial& trial = occasion.trial;
   return start.has_recorded_world() && !start.has_side_memory && !start.patched.first_answers &&
-         !trial.check && !trial.list_hashes && !trial.player.show_output && trial.jobs > 1 &&
+         !start.decodes_inputs() && !trial.check && !trial.list_hashes &&
+         !trial.player.show_output && trial.jobs > 1 &&
          occasion.checkpoint_step == trial.steps.first &&
          trial.steps.count() >=
              kFewestSecondsInIntervals * occasion.recording.session().steps_per_second();

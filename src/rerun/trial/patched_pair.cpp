@@ -6,6 +6,7 @@
 #include "base/text.hpp"
 #include "rerun/replay/traffic.hpp"
 #include "rerun/trial/runner.hpp"
+#include "rerun/trial/server_inputs.hpp"
 #include "rerun/trial/side_by_side.hpp"
 
 namespace tickrec::rerun {
@@ -15,6 +16,8 @@ namespace {
 constexpr uint64_t kSecondsAfterDifference = 180;
 // Copying this much of a world takes about as long as a light step.
 constexpr uint64_t kBytesCopiedInAStep = limits::kMiB;
+// A patch may take this many times as long over a step as the original does.
+constexpr int kSlowestPatch = 4;
 
 Doubt doubt_about(const Unrecorded& unrecorded) {
   const bool is_a_call = dynamic_cast<const UnrecordableCall*>(&unrecorded) != nullptr;
@@ -56,6 +59,7 @@ class PatchedPair {
     if (trial_.hash_from_scratch && original_.replay && original_.replay->at_end())
       report_.full_hash = original_.replay->hash_from_scratch();
     forget_unearned_passes();
+    judge_exit();
     report_.original = original_.side();
     report_.patched = patched_.side();
     if (!report_.doubt && !report_.first_departure() && report_.possible_difference)
@@ -81,7 +85,7 @@ class PatchedPair {
   // For the original, as long as the patch has its hashes and messages.
   bool log_stands_in() const {
     return start_.has_recorded_world() && plays_as_live() && !trial_.list_hashes &&
-           !trial_.hash_from_scratch;
+           !trial_.hash_from_scratch && !decodes_inputs_;
   }
 
   void start_original(Step step) {
@@ -128,12 +132,40 @@ class PatchedPair {
         start_original(step);
       }
       if (original_.stop && original_.stop->kind == Stop::Kind::kDiverged) return;
+      require_time_for_slow_step(step);
       if (!original_.replay && !patched_.replay) return;
       look_at(step);
       if (step < trial_.steps.last && has_played_enough(step)) {
         report_.unplayed = {step + 1, trial_.steps.last};
         return;
       }
+    }
+  }
+
+  void require_time_for_slow_step(Step step) const {
+    const std::optional<Stop>& stop = patched_.stop;
+    if (!stop || stop->kind != Stop::Kind::kHung || stop->step != step || !original_.replay) return;
+    const std::chrono::milliseconds taken(original_.replay->answer().step_ms());
+    if (kSlowestPatch * taken > trial_.player.step_timeout)
+      throw NeedsLongerSteps(*stop, 2 * kSlowestPatch * taken);
+  }
+
+  // A server that has exited fails nothing more, which is no credit. So an exit that the original
+  // does not make is a stop, or with code 0 the end of what is known.
+  void judge_exit() {
+    const std::optional<ServerExit>&exit = patched_.exit, &originals = original_.exit;
+    if (!exit || !report_.first_difference || !is_exit_compared_) return;
+    const std::optional<Step> failure = original_.side().first_failure();
+    if (originals && originals->code == exit->code && exit->step > failure) return;
+    if (original_.stop && is_asked_to_end_) return;
+    if (exit->code != 0) {
+      patched_.stop = {Stop::Kind::kCrashed, exit->step, exit->how()};
+    } else if (failure || trial_.check) {
+      report_.cut_short = {
+          exit->step + 1,
+          {Doubt::Kind::kExit, fmt::format("the patch {}, and the original did not.", exit->how()),
+           "An exit fixes nothing. If the server is meant to end there, mark a play that goes "
+           "on."}};
     }
   }
 
@@ -210,6 +242,10 @@ class PatchedPair {
     if (!patched_.replay) return;
     if (!has_original_started_) note_agreement(step);
     patched_.look();
+    if (patched_.exit && patched_.exit->step == step)
+      is_exit_compared_ = original_.replay || original_.stop;
+    if (!patched_.exit || patched_.exit->step == step)
+      is_asked_to_end_ = is_asked_to_end_ || asks_to_end(patched_.replay->record());
     const auto& live_messages = patched_.replay->record().messages;
     if (!report_.first_other_messages && step > start_.patched.step && live_messages &&
         live_messages != MessageDigest{patched_.replay->answer().digest()})
@@ -234,8 +270,9 @@ class PatchedPair {
   }
 
   void compare(Step step) {
-    const bool has_same_bytes = start_.has_recorded_world() && original_.replay->answer().hash() ==
-                                                                   patched_.replay->answer().hash();
+    const bool has_same_bytes =
+        (start_.has_recorded_world() || start_.has_recorded_addresses) &&
+        original_.replay->answer().hash() == patched_.replay->answer().hash();
     if (!has_same_bytes && !values_) {
       report_.first_byte_difference = step;
       values_.emplace(*original_.replay, *patched_.replay, start_.comparing, report_);
@@ -250,6 +287,20 @@ class PatchedPair {
     }
     if (const auto result = report_.first_difference ? std::nullopt : other_result_of_check())
       report_.first_difference = {step, {*result}};
+    if (!report_.first_difference && step > start_.patched.step) doubt_other_inputs(step);
+  }
+
+  // Rule 36: the patch goes on to take the live room's inputs, and not those that it has decoded.
+  void doubt_other_inputs(Step step) {
+    if (original_.replay->answer().decoded_inputs() == patched_.replay->answer().decoded_inputs())
+      return;
+    report_.doubt = {
+        Doubt::Kind::kDecoder,
+        fmt::format("in step {} the patch gives other bytes to tickrec_put_input(), "
+                    "but a re-run can only take the inputs that the live room decoded.",
+                    step),
+        "Make the change after tickrec_take_input(), or record the patched server. If "
+        "an input has padding, clear it."};
   }
 
   // Such a setting is outside the world, so no hash covers it.
@@ -309,10 +360,13 @@ class PatchedPair {
   Snapshot agreed_;  // Its world is that of the start, until the patch departs.
   BytesView originals_world_;
   const std::optional<Step> stalled_step_ = stalled_step(recording_, trial_);
+  const bool decodes_inputs_ = start_.decodes_inputs();
   Report report_;
   Runner original_;
   Runner patched_;
   bool has_original_started_ = false;
+  bool is_exit_compared_ = false;  // The original was played as far as the patch's exit.
+  bool is_asked_to_end_ = false;
   std::optional<SideBySide> values_;  // From the first step whose bytes differ.
 };
 

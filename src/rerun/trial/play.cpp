@@ -64,7 +64,9 @@ Ending play_steps(Replay& replay, const Contender& build, const Play& play, Chec
       }
       if (ending.last_tested == ending.step && ending.step != play.records.front().step)
         ++ending.steps_passed;
-      if (replay.at_end()) return ending;
+      if (!replay.at_end() && !replay.exit()) continue;
+      ending.exit = replay.exit();
+      return ending;
     }
   } catch (const Unrecorded& unrecorded) {
     const auto* const call = dynamic_cast<const UnrecordableCall*>(&unrecorded);

@@ -26,7 +26,7 @@ struct Contender {
 
 struct Ending {
   enum class Kind : uint8_t {
-    kSaysNothing,
+    kSaysNothing,  // Both builds stopped.
     kFinished,
     kCutShort,  // It wanted what the live room did not read.
     kStopped,   // It crashed or hung, or could not open its room.
@@ -40,6 +40,7 @@ struct Ending {
   std::optional<Step> last_tested;  // The last step that it passed. Nothing if no check applied.
   uint64_t steps_passed = 0;  // After its first. If it has a check, those in which that applied.
   std::string import;         // If it is cut short for calling that.
+  std::optional<ServerExit> exit;  // If it has finished so.
 
   bool is_failure() const { return kind >= Kind::kStopped; }
 };

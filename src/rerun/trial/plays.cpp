@@ -41,6 +41,10 @@ Contender contender_at(Step step, Snapshot start, const format::SessionInfo& ses
 // If a play threw within these braces, GCC 12 would destroy the other member twice.
 PlayResult result_of(Ending ending) { return {.ending = std::move(ending)}; }
 
+Ending as_stop(const Ending& exited, const Play& play) {
+  return {kStopped, exited.step, fmt::format("{} {}", exited.exit.value().how(), play.where)};
+}
+
 // Rule 36.
 std::deque<StepRecord> to_vary(const format::SessionInfo& session, std::deque<StepRecord> records) {
   if (!server_wire::Config::is_a_servers(session.config())) return records;
@@ -134,7 +138,7 @@ PlayResult Plays::play(Contenders& lane, const PlayTask& task) {
     case kFromStep0:
       break;
   }
-  return result_of(run(lane.patched, whole_session_));
+  return result_of(play_from_step_0(lane.patched));
 }
 
 PlayResult Plays::repeat(const Play& play) const {
@@ -145,7 +149,12 @@ PlayResult Plays::repeat(const Play& play) const {
 Ending Plays::play_from_step_0_with_usual_files(Recording& recording) {
   usual_from_step_0_ = std::make_shared<Bytes>(usual_readings(whole_session_.records, recording));
   Contender patched = builds_.patched;
-  return run(patched, whole_session_);
+  return play_from_step_0(patched);
+}
+
+Ending Plays::play_from_step_0(Contender& patched) const {
+  Ending ending = run(patched, whole_session_);
+  return ending.exit && ending.step < terms_.failure ? as_stop(ending, whole_session_) : ending;
 }
 
 PlayResult Plays::try_nudged(Contenders& lane, const PlayTask& task, const Script& script) const {
@@ -185,7 +194,7 @@ PlayResult Plays::try_short(Contenders& lane, const PlayTask& task) {
 // Whether a play met the recorded inputs so many times, and a second more, before it ended.
 bool Plays::got_through(const Ending& ending, uint64_t laps) const {
   return ending.kind == kFinished ||
-         (ending.kind == kCutShort && ending.step > past_the_bug_ + (laps - 1) * window_.steps);
+         (!ending.is_failure() && ending.step > past_the_bug_ + (laps - 1) * window_.steps);
 }
 
 // Whether the original has met this bug, and not another.
@@ -193,8 +202,27 @@ bool Plays::shows_the_bug(const Ending& ending) const {
   return ending.kind == kFailedCheck || (ending.kind == kStopped && terms_.is_a_crash);
 }
 
+// An exit is a stop, unless the server was asked for it or the original makes it too. With code 0
+// it is one only in the place of the recorded bug, since a room may end where the original never
+// gets.
+Ending Plays::judge_exit(Contenders& lane, const Play& play, Ending ending, Excuse excuse) const {
+  if (!ending.exit) return ending;
+  const uint64_t second = session_.steps_per_second();
+  if (ending.exit->code == 0 &&
+      (excuse == Excuse::kStopByThen || ending.step > terms_.failure + second))
+    return ending;
+  const auto has_asked = [&](const StepRecord& one) {
+    return one.step <= ending.step && asks_to_end(one);
+  };
+  if (std::ranges::any_of(with_packets_as_actions(play.records), has_asked)) return ending;
+  const std::optional<ServerExit> theirs = run_unchecked(lane.original, play).exit;
+  if (theirs && theirs->code == ending.exit->code && theirs->step <= ending.step + second)
+    return ending;
+  return as_stop(ending, play);
+}
+
 PlayResult Plays::try_patch(Contenders& lane, const Play& play, Excuse excuse) const {
-  const Ending ending = run(lane.patched, play);
+  const Ending ending = judge_exit(lane, play, run(lane.patched, play), excuse);
   const bool may_be_the_bug = terms_.is_a_crash && ending.step != play.records.front().step;
   if (ending.kind == kStopped && !may_be_the_bug && excuse != Excuse::kNone) {
     // Rule 36: in such a play a server may read the recorded packets as garbage.
@@ -206,7 +234,7 @@ PlayResult Plays::try_patch(Contenders& lane, const Play& play, Excuse excuse) c
     const Ending theirs = run_unchecked(lane.original, play);
     if (theirs.kind == kStopped && (theirs.step == ending.step ||
                                     (excuse == Excuse::kStopByThen && theirs.step < ending.step)))
-      return {};
+      return result_of({kSaysNothing, ending.step});
   }
   return {ending.is_failure() ? play : Play(), ending};
 }

@@ -62,7 +62,8 @@ class Plays {
   Plays(Recording& recording, const Trial& trial, const PatchedStart& start,
         const PlayerOptions& patch_player, const PlayTerms& terms);
 
-  // Before any task of kNewRoom, and of kFromStep0. False if those steps are not kept.
+  // Before any task of kNewRoom, and of kFromStep0. False if those steps are not
+  // kept.
   bool add_other_rooms(Recording& recording);
   bool add_session(Recording& recording);
   // Whether the session's log, which may be long, has what could be the game's own joins or leaves.
@@ -110,6 +111,8 @@ class Plays {
   PlayResult try_nudged(Contenders& lane, const PlayTask& task, const Script& script) const;
   PlayResult try_short(Contenders& lane, const PlayTask& task);
   PlayResult try_patch(Contenders& lane, const Play& play, Excuse excuse) const;
+  Ending judge_exit(Contenders& lane, const Play& play, Ending ending, Excuse excuse) const;
+  Ending play_from_step_0(Contender& patched) const;
   Ending run(Contender& build, const Play& play) const;
   Ending run_unchecked(Contender& build, const Play& play) const;
   void watch_patch(const Play& play, std::function<void(const types::WorldView&)> watch) const;
@@ -125,6 +128,7 @@ class Plays {
   Play long_play(size_t number, const Meanings& meanings = {}) const;
   void learn_triggers(Contenders& lane);
   void try_without(Contenders& lane, const std::set<uint16_t>& leave_kinds);
+  PlayResult try_laps(Contenders& lane, Play play) const;
   PlayResult try_long_play(Contenders& lane, size_t number, Meanings meanings) const;
   PlayResult try_with_comebacks(Contenders& lane, size_t number, Meanings meanings,
                                 const std::vector<Action>& leaves, const PlayResult& without) const;

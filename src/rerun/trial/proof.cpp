@@ -3,6 +3,7 @@
 #include "game/server/config.hpp"
 #include "rerun/trial/alternate_runs.hpp"
 #include "rerun/trial/cause.hpp"
+#include "rerun/trial/marked_failure.hpp"
 #include "rerun/trial/server_inputs.hpp"
 
 namespace tickrec::rerun {
@@ -11,6 +12,8 @@ namespace {
 using enum Verdict;
 
 constexpr const char* kFailsAgain = "the check still fails on the patch.";
+// So many near the marked one, all gone, are as good as those of other plays.
+constexpr size_t kFailuresThatExcludeLuck = 6;
 
 struct Attempt : PatchRun {
   bool patch_failed = false;  // On the recorded inputs or on others.
@@ -20,11 +23,6 @@ struct Attempt : PatchRun {
 
   Verdict verdict() const { return report.proof.value().verdict; }
 };
-
-Step earliest_start(Recording& recording, StepRange steps) {
-  if (can_replay_from_step_0(recording, steps.last)) return Step(0);
-  return recording.with_lead_up(steps).first;
-}
 
 Proof judge_failed_check(Recording& recording, const Report& report) {
   const Step first = report.steps.first;
@@ -186,6 +184,13 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, PatchRun run,
                                 "cannot be followed: it {}.",
                                 plays.cut_short_too_soon->how),
                     advice_on(*plays.cut_short_too_soon)};
+  } else if (plays.why_no_laps) {
+    report.proof = {
+        kInconclusive,
+        fmt::format("the patch passes on the recorded inputs, but may only put the bug "
+                    "off. Long plays cannot show that, since {}.",
+                    *plays.why_no_laps),
+        "Give a --check for the cause, such as a leak, which fails before it builds up."};
   } else if (plays.cut_short_from_step_0) {
     report.proof = {
         kInconclusive,
@@ -221,6 +226,52 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, PatchRun run,
   report.proof->plays_cut_short = plays.cut_short + plays.cut_short_after;
   return {std::move(run), plays.failure.has_value(), plays.passes_from_step_0 == false,
           plays.failure};
+}
+
+// `proved` is a proof of the original's first failure. If the marked one came after all that its
+// plays have varied, that may be another bug, and needs plays of its own.
+void prove_marked_failure(Recording& recording, const Trial& trial, Attempt& proved,
+                          StageTimes& stage_times) {
+  Report& report = proved.report;
+  const std::optional<CheckResult>& check = report.original.check;
+  if (!check || check->failures < 2) return;
+  const Step varied = last_step_of_other_plays(recording, *check->first_failure);
+  if (report.steps.last <= varied) return;
+  Trial played = trial;
+  played.steps = report.steps;
+  const std::vector<StepRange> failures = failures_of_original(recording, played, stage_times);
+  const size_t place = failures.empty() ? 0 : marked_failure(recording, failures);
+  if (place == 0 || failures[place].first <= varied) return;
+
+  const Step marked = failures[place].first;
+  const bool is_mended_alone =
+      passes_from(recording, trial, failures[place - 1].last + 1, marked, stage_times) == true;
+  const OtherPlays plays =
+      play_in_other_ways(recording, trial, proved, marked,
+                         is_mended_alone ? Search::kForFailures : Search::kForEscapesNearby, {});
+  stage_times.end("other_plays");
+  const size_t nearby = std::ranges::count_if(failures, [&](StepRange one) {
+    return last_step_of_other_plays(recording, one.first) >= marked;
+  });
+  const size_t passed = report.proof->plays_passed + plays.count + plays.count_after;
+  const size_t cut_short = report.proof->plays_cut_short + plays.cut_short + plays.cut_short_after;
+  if (plays.failure) {
+    report.proof = fails_otherwise(report, plays.failure->ending);
+  } else if (!plays.are_enough()) {
+    report.proof = has_too_few_plays(plays);
+  } else if (is_mended_alone || plays.exclude_luck() || nearby >= kFailuresThatExcludeLuck) {
+    report.proof = {kProved, fmt::format("the recorded failures of steps {} and {} are gone, and "
+                                         "the patch passed {} other plays.",
+                                         *check->first_failure, marked, passed)};
+  } else {
+    report.proof = may_have_steered(
+        report, fmt::format("It mends the failure of step {}, but the marked one of step {} may be "
+                            "another bug.",
+                            *check->first_failure, marked));
+  }
+  report.proof->plays_passed = passed;
+  report.proof->plays_cut_short = cut_short;
+  proved.patch_failed = plays.failure.has_value();
 }
 
 bool rests_on_raw_packets(Recording& recording, const PatchRun& run) {
@@ -276,7 +327,11 @@ Attempt attempt(Recording& recording, const Trial& trial, StageTimes& stage_time
     return raw;
   }
   if (const auto doubt = judge_servers_new_stop(recording, report)) report.proof = doubt;
-  if (!report.proof) return exclude_luck(recording, trial, std::move(run), stage_times);
+  if (!report.proof) {
+    Attempt tried = exclude_luck(recording, trial, std::move(run), stage_times);
+    if (tried.verdict() == kProved) prove_marked_failure(recording, trial, tried, stage_times);
+    return tried;
+  }
   const bool patch_failed = report.patched && report.patched->first_failure();
   return {std::move(run), patch_failed};
 }
@@ -288,9 +343,21 @@ bool may_have_started_too_late(const Attempt& first) {
          first.verdict() == kCrashed || first.verdict() == kInconclusive;
 }
 
+// Then the failure says nothing of the patch: the world may have been spoilt before it played.
+bool fails_before_any_change(const Attempt& one) {
+  const Report& report = one.report;
+  if (one.verdict() != kStillFails && one.verdict() != kCrashed) return false;
+  const std::optional<Step> failure = report.patched->first_failure();
+  return failure == report.original.first_failure() &&
+         (!report.first_difference || report.first_difference->step > failure);
+}
+
 // A failure stands, unless the patch has none when it starts earlier.
 bool overrules(const Attempt& earlier, const Attempt& first) {
   if (earlier.verdict() == kProved) return true;
+  if (fails_before_any_change(first) && !earlier.patch_failed &&
+      (earlier.verdict() == kInconclusive || earlier.verdict() == kNeverExercised))
+    return true;
   if (earlier.report.is_void() || (earlier.report.cut_short && !earlier.patch_failed)) return false;
   if (earlier.verdict() == kInconclusive) return !earlier.patch_failed;
   return earlier.patch_failed &&
@@ -298,6 +365,11 @@ bool overrules(const Attempt& earlier, const Attempt& first) {
 }
 
 }  // namespace
+
+Step earliest_start(Recording& recording, StepRange steps) {
+  if (can_replay_from_step_0(recording, steps.last)) return Step(0);
+  return recording.with_lead_up(steps).first;
+}
 
 Report run_proof(Recording& recording, const Trial& trial, StageTimes& stage_times) {
   Attempt first = attempt(recording, trial, stage_times);
@@ -309,8 +381,19 @@ Report run_proof(Recording& recording, const Trial& trial, StageTimes& stage_tim
   if (longer.steps.first >= trial.steps.first) return first.report;
   try {
     Attempt earlier = attempt(recording, longer, stage_times);
+    const bool may_be_spoilt =
+        earlier.verdict() == kAlreadyBroken || fails_before_any_change(earlier);
+    if (may_be_spoilt && earlier.report.steps.first != Step(0) &&
+        recording.reaches({Step(0), trial.steps.last})) {
+      longer.steps.first = Step(0);
+      if (trial.announce)
+        trial.announce("The bug's cause may be older still. The patch now plays from step 0.");
+      earlier = attempt(recording, longer, stage_times);
+    }
     if (!overrules(earlier, first)) {
-      if (first.verdict() == kStillFails) first.report.proof = {kStillFails, kFailsAgain};
+      const bool is_ruled_out = !may_be_spoilt || earlier.report.steps.first == Step(0);
+      if (first.verdict() == kStillFails && is_ruled_out)
+        first.report.proof = {kStillFails, kFailsAgain};
       return first.report;
     }
     // Its own plays were another draw.
@@ -327,6 +410,8 @@ Report run_proof(Recording& recording, const Trial& trial, StageTimes& stage_tim
     }
     return earlier.report;
   } catch (const Interrupted&) {
+    throw;
+  } catch (const NeedsLongerSteps&) {
     throw;
   } catch (const Error& error) {
     // The check may read what the world had yet to have, and unmarked history may just have gone.

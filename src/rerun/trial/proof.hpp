@@ -19,4 +19,7 @@ namespace tickrec::rerun {
 // pass the play that it failed.
 Report run_proof(Recording& recording, const Trial& trial, StageTimes& stage_times);
 
+// The step from which to look for a cause that lies before these steps.
+Step earliest_start(Recording& recording, StepRange steps);
+
 }  // namespace tickrec::rerun

@@ -16,6 +16,7 @@ Runner::Runner(const Trial& trial) : trial(trial) {
 void Runner::advance() {
   try {
     replay->advance();
+    exit = replay->exit();
     if (trial.progress) trial.progress(replay->step(), trial.steps);
   } catch (const Stopped& stopped) {
     stop = stopped.stop();

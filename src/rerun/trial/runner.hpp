@@ -10,7 +10,7 @@ struct Runner {
 
   // If the build stops, that is noted and the replay ends. Throws Unrecorded.
   void advance();
-  // Shows this step to the check.
+  // Shows this step to the check, unless that starts later.
   void look();
   Side side() const;
 
@@ -18,6 +18,7 @@ struct Runner {
   std::optional<Check> check;
   std::optional<Replay> replay;
   std::optional<Stop> stop;
+  std::optional<ServerExit> exit;
 };
 
 // As Runner::advance(), for the recorded build. If it stops where the live room did not, it has

@@ -1,5 +1,7 @@
 #include "rerun/trial/server_inputs.hpp"
 
+#include <csignal>
+
 #include "base/readings.hpp"
 #include "game/io/server_calls.hpp"
 #include "game/server/wire.hpp"
@@ -30,6 +32,14 @@ bool has_packet(const StepRecord& record) {
 bool has_only_raw_packets(const std::deque<StepRecord>& records) {
   const auto has_input = [](const StepRecord& one) { return has_any(one, game::kInputsSubject); };
   return std::ranges::any_of(records, has_packet) && std::ranges::none_of(records, has_input);
+}
+
+bool asks_to_end(const StepRecord& record) {
+  return std::ranges::any_of(unpack_actions(record.actions), [](Action action) {
+    if (action.kind != static_cast<uint16_t>(server_wire::Event::kSignal)) return false;
+    const auto signal = server_wire::take<int32_t>(action.data);
+    return signal == SIGTERM || signal == SIGINT;
+  });
 }
 
 // A player may be number 0, and a client may not.

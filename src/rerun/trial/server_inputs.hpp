@@ -22,4 +22,7 @@ std::deque<StepRecord> with_packets_as_actions(std::deque<StepRecord> records);
 std::optional<std::deque<StepRecord>> without_packets_from(Step step,
                                                            std::deque<StepRecord> records);
 
+// Whether that step has a signal that asks a server to end. The record is not in the varied form.
+bool asks_to_end(const StepRecord& record);
+
 }  // namespace tickrec::rerun

@@ -5,6 +5,7 @@
 #include "rerun/trial/patch_run.hpp"
 #include "rerun/trial/plain_run.hpp"
 #include "rerun/trial/proof.hpp"
+#include "rerun/trial/runner.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -65,6 +66,17 @@ Report run_steps(Recording& recording, const Trial& trial, StageTimes& stage_tim
   }
 }
 
+Report run_with_enough_time(Recording& recording, Trial trial, StageTimes& stage_times) {
+  trial.player.stalled_step = stalled_step(recording, trial);
+  for (;;) {
+    try {
+      return despite_interruptions([&] { return run_steps(recording, trial, stage_times); });
+    } catch (const NeedsLongerSteps& slow) {
+      trial.player.step_timeout = slow.timeout();
+    }
+  }
+}
+
 }  // namespace
 
 Report run_trial(Recording& recording, const Trial& trial) {
@@ -72,7 +84,7 @@ Report run_trial(Recording& recording, const Trial& trial) {
     return run_trial(recording, from_the_step_before(recording, trial));
   StageTimes stage_times = trial.stage_times.value_or(StageTimes());
   stage_times.end("locate");
-  Report report = despite_interruptions([&] { return run_steps(recording, trial, stage_times); });
+  Report report = run_with_enough_time(recording, trial, stage_times);
   if (report.verdict() == Verdict::kDiverged) explain_divergence(recording, trial.player, report);
   doubt_missed_steps(recording, trial, report);
   doubt_unhashed_steps(report);

@@ -12,8 +12,9 @@ std::string_view name_of(Verdict verdict) {
 
 std::string_view name_of(Doubt::Kind kind) {
   constexpr std::string_view kNames[] = {"unhashed",          "cannot_start", "unrecorded",
-                                         "unexplained_bytes", "setting",      "processor_reading"};
-  static_assert(std::size(kNames) == static_cast<size_t>(Doubt::Kind::kProcessorReading) + 1);
+                                         "unexplained_bytes", "setting",      "processor_reading",
+                                         "decoder",           "exit"};
+  static_assert(std::size(kNames) == static_cast<size_t>(Doubt::Kind::kExit) + 1);
   return kNames[static_cast<int>(kind)];
 }
 

@@ -33,6 +33,8 @@ struct Doubt {
     kUnexplainedBytes,  // Bytes differ, and nothing shows whether they are state.
     kSetting,           // Only a library's setting differs.
     kProcessorReading,  // The result depends on what rdtsc or its kin give.
+    kDecoder,           // A server decodes other inputs than those that a re-run gives it.
+    kExit,              // A server ends with code 0, where the original does not.
   };
 
   Kind kind;

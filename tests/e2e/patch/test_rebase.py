@@ -215,3 +215,30 @@ def test_a_clusters_mark_becomes_a_new_one_that_says_where_it_came_from(shop, bu
     assert cluster.json("rerun", report["mark"])["verdict"] == "identical"
     shown = cluster.tickrec("show", report["mark"]).stdout
     assert f"Rebased from mark {mark}" in shown and "first fails in step 860" in shown
+
+
+MINE = world("int armed = 0, harm = 0; /* paint */", """
+    if (n == 100) armed = 1;
+    harm = n == 800;""")
+
+
+def test_a_failure_that_began_before_the_window_is_rebased_with_its_cause(shop):
+    later = edited(MINE, "/* paint */", "int paint = 3;")
+    old, unfixed, fixed = shop.build_all(MINE, later, edited(later, "armed = 1", "armed = 0"))
+    rebase = ["rebase", shop.play(old, 900), *shop.check("expect(w.armed == 0)"),
+              "-o", shop.new_folder() / "new.tickrec", "--build"]
+    shop.tickrec(*rebase, fixed, code=INCONCLUSIVE)
+    assert "its cause is before" in shop.json(*rebase, unfixed, "--from", 600,
+                                              code=INCONCLUSIVE)["reason"]
+    moved = shop.json(*rebase, unfixed)
+    assert moved["first_step"] == 0
+    shop.tickrec("batch", moved["file"], "--build", fixed, "--quick")
+    shop.tickrec("batch", moved["file"], "--build", unfixed, "--quick", code=CHECK_FAILED)
+
+
+@pytest.mark.parametrize("steps", [["--from", 850], ["--to", 750]])
+def test_steps_that_leave_the_bug_out_are_refused(shop, steps):
+    old, later = shop.build_all(MINE, edited(MINE, "/* paint */", "int paint = 3;"))
+    result = shop.json("rebase", shop.play(old, 900), *shop.check("expect(w.harm == 0)"), *steps,
+                       "-o", shop.new_folder() / "new.tickrec", "--build", later, code=INCONCLUSIVE)
+    assert "does not fail in these steps" in result["reason"]

@@ -1,8 +1,6 @@
 """The fix of a crash or a stall is proved, even if the room came out of it."""
 import signal
 
-import pytest
-
 from harness import BIN, Program, run, wait_until
 from workshop import Workshop, edited, mark_in, world
 
@@ -63,7 +61,6 @@ def test_so_it_is_once_its_mark_is_widened(tmp_path, make_cluster):
                                                                             ("crashed", 80)]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/widened-hang-not-reproduced.md")
 def test_such_a_mark_reruns_with_no_option(tmp_path, make_cluster):
     cluster = make_cluster(recorders=3, gateways=1)
     cluster.tickrec("rerun", widened_stall(Workshop(tmp_path), cluster))
@@ -90,3 +87,12 @@ def test_so_it_is_if_the_stalls_mark_was_refused_and_saved_later(tmp_path, make_
     imported = cluster.json("import", tmp_path / "hang.tickrec")["mark"]
     cluster.tickrec("rerun", imported, "--step-timeout", "3s")
     cluster.tickrec("prove", imported, "--build", fix, "--step-timeout", "3s")
+
+
+def test_a_step_that_the_room_finished_may_take_longer_in_both_builds(tmp_path):
+    shop = Workshop(tmp_path)
+    game = world("int steps = 0;", "if (++steps == 20) sleep(2);", headers=["unistd.h"])
+    original, patch = shop.build_all(game, edited(game, "sleep(2);", "sleep(2), ++steps;"))
+    rerun = ["rerun", shop.play(original, 30), "--step-timeout", "1s"]
+    assert shop.json(*rerun)["verdict"] == "identical"
+    assert shop.json(*rerun, "--build", patch, code=None)["verdict"] == "differs"

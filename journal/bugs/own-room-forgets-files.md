@@ -1,0 +1,14 @@
+# A patch that played from step 0 read back the original's file
+Kind: wrong answers. State: fixed.
+
+**Found by** a model tester.
+
+**How it showed.** The patch had written other bytes before the window.
+
+**Cause.** Its world was carried to the window as a snapshot, which has no files.
+
+**Fix.** A patch that has left other files or settings plays on in one process.
+
+**Cost.** Such a verdict takes longer.
+
+**Test.** None yet.

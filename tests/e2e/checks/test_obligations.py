@@ -1,0 +1,108 @@
+"""Each thing that a proof claims has a play that tested it, and a true fix is not blamed."""
+import pytest
+
+from workshop import BACKEND, INPUT, Workshop, edited, world
+
+NO_HARM = "expect(w.harm == 0)"
+
+
+@pytest.fixture
+def shop(tmp_path):
+    return Workshop(tmp_path)
+
+
+def proofs_of(shop, game, patches, steps, actions, *flags, **options):
+    original, *builds = shop.build_all(game, *(edited(game, *patch) for patch in patches))
+    file = shop.play(original, steps, actions, **options)
+    return [shop.prove(file, build, *flags) for build in builds]
+
+
+def verdicts_of(*arguments, **options):
+    return [proof["verdict"] for proof in proofs_of(*arguments, **options)]
+
+
+@pytest.mark.parametrize("flags, verdict", [([], "still_fails"), (["--from", 0], "inconclusive")])
+def test_a_patch_that_mends_only_an_earlier_failure_is_not_proved(shop, flags, verdict):
+    """Its pistol also moves the rocket's dice."""
+    game = world("int harm = 0, dice = 0;", """
+        harm = 0;
+        for (const auto& action : actions) {
+          if (tickrec::data_of(action) == "pistol") harm = 1;
+          if (tickrec::data_of(action) == "rocket") harm = (dice + n) % 1000 == 900;
+        }""")
+    pistol = ("harm = 1;", "++dice;")
+    assert verdicts_of(shop, game, [pistol, ("harm = 1;", "harm = 0;", "== 900", "< 0")], 2950,
+                       [(100, INPUT, 1, "pistol"), (2900, INPUT, 1, "rocket")],
+                       *shop.check(NO_HARM), *flags) == [verdict, "proved"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+@pytest.mark.parametrize("step", [100, 3000])
+def test_another_roll_of_dice_that_no_input_moves_is_not_proved(shop, step):
+    game = edited(world("int harm = 0; uint64_t first, dice;", f"""
+        if (n == {step}) harm = (dice + 0) % 4 == 0;"""),
+                  "World(uint64_t, std::string_view) {}", """
+        World(uint64_t seed, std::string_view config) : first(seed), dice(seed - SEED) {}""")
+    probe = shop.play(shop.build(edited(game, "SEED", "0")), 2)
+    seed = shop.tickrec("inspect", probe, "first").stdout.split()[-1]
+    game = edited(game, "SEED", f"{seed}ull")
+    assert verdicts_of(shop, game, [("+ 0", "+ 1"), ("== 0;", "> 4;")],
+                       step + 10, [], *shop.check(NO_HARM)) == ["inconclusive", "proved"]
+
+
+POOL = world("int used = 0, harm = 0, shots = 0, newest = 0; bool awaits = true;", """
+    shots = 0;
+    for (const auto& action : actions) {
+      if (action.kind == TICKREC_ACTION_BACKEND) { if (!awaits) abort(); awaits = false; continue; }
+      /* stamp */
+      ++shots, harm = ++used > 20;
+    }""", headers=["cstdlib", "string"])
+LARGER_POOL, NO_LEAK = ("> 20", "> 80"), ("++used > 20", "used > 20")
+SHOTS = [(step, INPUT, 1, step) for step in range(10, 250, 10)]
+EACH_SHOT = f"if w.shots > 0 then {NO_HARM} end"
+
+
+def test_long_plays_go_on_without_a_reply_that_cannot_come_twice(shop):
+    larger, fix = proofs_of(shop, POOL, [LARGER_POOL, NO_LEAK], 250,
+                            sorted([*SHOTS, (55, BACKEND, 0, "rank")]), *shop.check(EACH_SHOT))
+    assert larger["verdict"] == "inconclusive" and "for longer" in larger["reason"]
+    assert fix["verdict"] == "proved"
+
+
+def test_long_plays_in_which_both_builds_crash_at_once_prove_nothing(shop):
+    game = edited(POOL, "shots = 0;\n", "shots = 0; if (n == 600) abort();\n")
+    proof, = proofs_of(shop, game, [LARGER_POOL], 250, SHOTS, *shop.check(EACH_SHOT))
+    assert proof["verdict"] == "inconclusive" and "too soon" in proof["reason"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_nor_do_those_whose_repeated_inputs_the_game_drops(shop):
+    game = edited(POOL, "/* stamp */", """
+        const int stamp = std::stoi(std::string(tickrec::data_of(action)));
+        if (stamp <= newest) continue;
+        newest = stamp;""")
+    proof, = proofs_of(shop, game, [LARGER_POOL], 250, SHOTS, *shop.check(EACH_SHOT))
+    assert proof["verdict"] == "inconclusive"
+
+
+SPOILT = world("int harm = 0, weapon = 1;", """
+    if (n == 100) weapon = 0;
+    harm = actions.size() > 0 && weapon == 0;""")
+
+
+def test_a_cause_that_is_older_than_twenty_minutes_is_reached(shop):
+    blows = [(step, INPUT, 1, "hit") for step in range(36_900, 37_000, 7)]
+    proof, = proofs_of(shop, SPOILT, [("weapon = 0;", "weapon = 2;")], 37_000, blows,
+                       *shop.check(NO_HARM))
+    assert (proof["verdict"], proof["first_step"]) == ("proved", 0)
+
+
+def test_a_fix_is_not_said_to_fail_if_it_fails_nothing_from_earlier(shop):
+    check = shop.check(f"if w.weapon == 0 and step.number > 700 then {NO_HARM} end")
+    assert verdicts_of(shop, SPOILT, [("weapon = 0;", "weapon = 2;")], 900,
+                       [(800, INPUT, 1, "hit")], *check) == ["never_exercised"]
+
+
+def test_a_batch_with_no_build_passes_a_crash_that_happens_again(shop):
+    file = shop.play(shop.build(world("", "if (n == 50) __builtin_trap();")), 99, crashes=True)
+    assert shop.json("batch", file)["passed"] == 1

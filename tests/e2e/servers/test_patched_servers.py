@@ -1,0 +1,63 @@
+"""A patch to a server gets no credit for an exit, or for inputs that it was never given."""
+import contextlib
+
+import pytest
+
+from harness import CANNOT_BE_TESTED, INCONCLUSIVE
+from servers import ServerDesk
+from workshop import edited
+
+SERVER = """
+#include <stdlib.h>
+#include <tickrec/server.h>
+#include <unistd.h>
+int position, frames, is_doomed, *partner;
+__attribute__((noipa)) int decode(unsigned char byte) { return byte; }
+__attribute__((noipa)) void trade(void) { /* trade */ }
+__attribute__((noipa)) void frame(void) {
+  int move = decode(++frames == 10 ? 200 : 1);
+  tickrec_put_input(1, &move, sizeof move);
+  for (uint32_t player; tickrec_take_input(&player, &move, sizeof move);) position += move;
+  if (is_doomed) exit(2);
+  if (frames == 20) trade();
+}
+int main(void) {
+  while (frames < 90) frame(), tickrec_end_step(), usleep(33000);
+  tickrec_mark(1, "tester", "");
+}"""
+CRASHING = edited(SERVER, "/* trade */", "++*partner;")
+
+
+@pytest.fixture(scope="module")
+def desk(tmp_path_factory):
+    with contextlib.closing(ServerDesk(tmp_path_factory.mktemp("desk"))) as desk:
+        yield desk
+
+
+def build(desk, source):
+    return desk.build_text("server.c", source, name=desk.new_folder() / "server")
+
+
+@pytest.fixture(scope="module")
+def crash(desk):
+    return desk.record(build(desk, CRASHING), code=None).file
+
+
+@pytest.mark.parametrize("instead, verdict", [
+    ("exit(1)", "crashed"), ("_exit(0)", "inconclusive"), ("is_doomed = 1", "inconclusive"),
+    ("++position", "proved")])
+def test_an_exit_fixes_no_crash(desk, crash, instead, verdict):
+    guarded = f"if (partner) ++*partner; else {instead};"
+    patch = build(desk, edited(CRASHING, "++*partner;", guarded))
+    proof = desk.json("prove", crash, "--build", patch, code=None)
+    assert proof["verdict"] == verdict, proof["explanation"]
+    assert verdict == "proved" or "exited with code" in str(proof)
+
+
+def test_a_patch_to_the_decoder_is_not_called_identical(desk):
+    file = desk.record(build(desk, SERVER)).file
+    patch = build(desk, edited(SERVER, "return byte", "return (signed char)byte"))
+    assert desk.json("rerun", file, "--build", patch, code=INCONCLUSIVE)["doubt"] == "decoder"
+    desk.tickrec("batch", file, "--build", patch, "--quick", code=CANNOT_BE_TESTED)
+    harmless = build(desk, edited(SERVER, "return byte", "return byte % 201"))
+    desk.tickrec("rerun", file, "--build", harmless)
