@@ -4,6 +4,37 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Lost data
 
+- [Damage in a backup went unreported](verify-skips-released.md)
+- [An upload lost its tail](upload-loses-its-tail.md)
+- [A mark whose release was undone was not recovered, and was then pruned](undone-release-not-recovered.md)
+- [The tutorial's cluster took the studio's marks and backups](tutorial-outranks-studio.md)
+- [A third SIGTERM, or a SIGQUIT, ended a server before it saved](third-sigterm-skips-save.md)
+- [Sessions' starts are evicted with room to spare](starts-counted-unshared.md)
+- [A slow level load wiped the rescue log of a room that then crashed](slow-level-wipes-rescue-log.md)
+- [Recorders that nobody admitted count as copies](set-up-needs-a-gateway.md)
+- [The scrub reads the page cache, and misses rot in a mark's log](scrub-reads-the-cache.md)
+- [A marked session loses its start after a rolling restart](restarts-strand-the-start.md)
+- [A gateway that keeps restarting stops all repair](restarting-gateway-stops-repair.md)
+- [Released marks are purged within seconds, with no new mark made](repair-purges-the-bin.md)
+- [`recover` kept older values, and the next backup overwrote the newer](recover-drops-newer-edits.md)
+- [A tight recorder drops a base, and answers as if it had stored it](passed-over-base-counts-as-copy.md)
+- [One press purges all that a shrunken disk has too much, and the bin is never moved](one-press-purges-the-excess.md)
+- [After `recover`, an old version undoes a confirmed edit](old-version-undoes-edit.md)
+- [`release --newer-than` took every recovered mark](newer-than-takes-recovered.md)
+- [After a gateway's pause, `release --newer-than` takes older marks](newer-than-purges-old-mark.md)
+- [With the gateway and 9 of 20 recorders lost, marks stay at one copy](lost-rack-stays-short.md)
+- [A late purge with a version takes a mark that was widened since](late-release-undoes-widening.md)
+- [A press of an old step was refused as evicted while its recorders were down](late-press-refused-as-evicted.md)
+- [A press was saved onto a hole in a folder recording](known-11-press-saved-onto-hole.md)
+- [A hung room's session loses its log from step 0](hung-room-loses-start.md)
+- [A host and its container count as two machines](host-and-container-count-twice.md)
+- [Open finds in the fixes of 0.3.0](finds-in-the-fixes.md): **open**
+- [`export --cache` replaced the only copy of a log](export-trusts-its-cache.md)
+- [Exit dropped bytes that send had taken](exit-drops-sent-bytes.md)
+- [Destructor functions ran outside the world](exit-destructor-crashes.md)
+- [A backup and an export exited 0 without confirmed edits](backup-skips-edits.md)
+- [A backup and an export exited 0 without a widening, or a screenshot](backup-omits-widening.md)
+- [A backlog or an unsent session was deleted before any recorder had synced it](backlog-freed-unsynced.md)
 - [`record` wrote over a module that had the program's name](link-replaces-module.md)
 - [A level load deleted the rescue files](level-load-drops-rescue.md)
 - [`exit` did not destroy its thread's `thread_local` objects](exit-skips-thread-locals.md)
@@ -131,6 +162,13 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Marks that do not re-run
 
+- [A long step timed out in every re-run](parallel-load-never-reruns.md)
+- [An outside job's padding reached the world](outside-job-padding.md): **partly fixed**
+- [A restored outside job lost flush-to-zero](outside-job-loses-float-mode.md)
+- [An outside job's crash re-ran as identical](outside-job-crash-lost.md): **partly fixed**
+- [A switch under -mcmodel=large trapped in a re-run](large-model-switch-traps.md)
+- [A step that filled its output broke the next checkpoint](full-step-breaks-mark.md)
+- [A fibre that waited in a function with no write marks diverged](fibre-in-unmarked-function.md)
 - [Fourteen bugs of engines that own their memory, lost starts and take-overs](engines-and-take-overs.md): **open**
 - [A build that was copied over a running room's spoiled its marks, or killed it](overwritten-build-spoils-mark.md)
 - [In a world of over 1 GiB, copying a struct gave a wrong live hash](large-world-struct-copy.md)
@@ -191,6 +229,72 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
+- [A check took 0 for true](zero-passes-expect.md)
+- [A waiting thread kept an old constant](waiting-thread-keeps-old-constant.md)
+- [A worker showed another mark's patched values, and died of an empty range](view-of-another-marks-patch.md)
+- [A `uint32_t` of -1 never equalled -1](unsigned-none-never-equal.md)
+- [An undo by filter exited 0 though some of its marks were purged](undo-hides-purges.md)
+- [`release --undo --state lost` restored the whole bin](undo-by-state-restores-all.md)
+- [`-fdebug-types-section` hid fields](type-units-hide-state.md): **partly fixed**
+- [A sweep counted a rebase as a room](sweep-counts-rebases.md)
+- [A rule does not own up to a session that it never saw](rule-misses-session.md): **open**
+- [A new rule marked incidents that never happened](rule-invents-incidents.md)
+- [`reverse-continue` passed over a hung step](reverse-skips-hung-step.md)
+- [A crash re-ran from an older record of its step, as identical](rescued-crash-keeps-older-record.md)
+- [A reused request id with a new version gets 200, and changes nothing](request-id-ignores-version.md)
+- [`clients` called applied inputs lost](repeated-input-called-lost.md)
+- [Recovered marks stayed `failed`, or were never verified](recovered-marks-stay-failed.md)
+- [`recover` "restored" marks that were there](recover-doubles-short-marks.md)
+- [`rebuild` says that it has every change, and lacks one](rebuild-denies-loss.md)
+- [`rebase` gave a rifle the ammunition of a shotgun](rebase-shuffles-enum-array.md)
+- [A rebased mark no longer tested its bug](rebase-drops-the-bug.md)
+- [A hang that went on reading was blamed on something outside the game](reading-hang-blamed-outside.md)
+- [With no gateway, F8 is refused though three machines have room](press-misses-empty-recorders.md): **open**
+- [The thread that ends steps took work for waiting, and waiting for work](plain-loop-splits-frame.md)
+- [`diff` and `log` started a patch late](patch-starts-late.md)
+- [The web page showed a failure as a value, and old states as present ones](page-shows-old-states.md)
+- [A patch that played from step 0 read back the original's file](own-room-forgets-files.md)
+- [A true fix was blamed for a world that was spoilt before it played](old-cause-blames-fix.md)
+- [A change to one of two namesake structs gave a false difference](namesake-struct-differs.md)
+- [A misspelt name passed a check](misspelt-name-passes.md)
+- [Changed state on a server's stack was "Equivalent"](main-loop-patch-equivalent.md)
+- [An extra roll of the dice was proved](lucky-roll-proved.md): **open**
+- [Lua entities with other first values were "Equivalent"](lua-start-state-equivalent.md)
+- [Renaming a Lua function hid a real change](lua-refactor-hides-change.md)
+- [An edited Lua callback got a false difference](lua-edited-callback-differs.md)
+- [A coroutine that waited in another branch was "Equivalent"](lua-coroutine-other-branch.md)
+- [A script that the game kept as text was never patched](lua-cached-script-not-patched.md): **partly fixed**
+- [A proof had no long play that tested anything](long-plays-waived.md): **partly fixed**
+- [`log` denied runs of an optimised line, and invented others](log-wrong-runs.md): **partly fixed**
+- [`log` gave an engine's value of the step before](log-path-is-stale.md)
+- [`log --if` of a reference always held](log-condition-always-true.md)
+- [Libraries and modules were not linked as the loader would](libraries-share-private-names.md)
+- [Unrelated exceptions are one group](group-merges-exceptions.md): **open**
+- [A graft misaligned a global](graft-misaligns-global.md)
+- [A graft's verdict is not confirmed in the patch's own room](graft-is-not-confirmed.md): **open**
+- [A static that one build folded away was not compared](folded-static-equivalent.md)
+- [A check read a flexible array as empty](flexible-array-reads-empty.md)
+- [A patch's first `rand()` started afresh in a graft](first-rand-starts-afresh.md)
+- [A crash that had become an exit was "Fixed"](exit-proved-as-fix.md)
+- [Some eviction is not logged](eviction-not-logged.md)
+- [The hooks lost registers](entry-hook-zeroes-register.md)
+- [A proof was of an earlier failure than the marked one](earlier-bug-stands-in.md)
+- [`each` stopped at a hole in a script's table](each-skips-script-entries.md)
+- [Marks became duplicates of each other](duplicates-of-each-other.md)
+- [`diff` missed a script's locals](diff-misses-script-locals.md)
+- [`diff` missed bytes of no type](diff-misses-saved-bytes.md)
+- [`diff` and `history` missed an object with two pointers](diff-misses-aliased-object.md)
+- [Reordered captures in a game's own delegate gave a false difference](delegate-captures-swapped.md)
+- [A patch to a server's decoder was "No difference"](decoder-patch-called-identical.md)
+- [A crash in a step that read over 512 MiB re-ran as identical](crash-in-gap-is-identical.md)
+- [A confirmed list lacks an edited mark](confirmed-list-lacks-edit.md)
+- [A set was searched in another order](comparator-by-pointer-grafted.md)
+- [A check saw half a frame](check-sees-half-a-frame.md)
+- [`blame` named an innocent line on a crash's mark](blame-skips-crash-step.md)
+- [`blame` named a struct's declaration](blame-names-declaration.md)
+- [`blame` lost the line that read a value](blame-loses-reading-line.md)
+- [`blame --all` left out writes before the window](blame-all-omits-writes.md)
+- [Workers gave a batch other verdicts than the command did](batch-shares-old-window.md)
 - [A library's constructors ran after the program's](library-set-up-runs-late.md)
 - [A fix in a server's shared library was not linked](library-patch-not-linked.md)
 - [A copied server was linked from a later build's code](copied-server-gets-later-code.md)
@@ -230,12 +334,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A script's state that is set by an index passed for a constant](reload-resets-by-index.md)
 - [A number whose meaning a patch changes was a difference](renumbered-define.md)
 - [Half a fix was proved if the bug could also come by a slower way](slower-way-hides-a-trigger.md): **partly fixed**
-- [A changed static was missed if it was first used at or after the first difference](static-first-used-after-the-fix.md)
+- [A changed static was missed if it was first used at or after the first difference](static-first-used-after-the-fix.md): **partly fixed**
 - [A reshaped struct differs if its bytes are kept in a string or in wider numbers](struct-copied-into-text.md)
 - [A hash table keyed by a union, a variant, an optional or a container was paired by its order](table-keys-paired-by-order.md)
 - [A tag in a typed pointer to zeros was not seen](tag-in-typed-pointer.md)
 - [A wide literal was known by its first letter](wide-literal-known-by-first-letter.md)
-- [A hang's fix was no longer proved once its mark was widened](widened-hang-not-reproduced.md): **partly fixed**
+- [A hang's fix was no longer proved once its mark was widened](widened-hang-not-reproduced.md)
 - [An aliasing shared_ptr undid --ignore](alias-undoes-ignore.md)
 - [A re-run's view ignored the parameters of the other views](api-ignores-parameters.md)
 - [The API's `inspect` showed another step than the command's](api-inspects-another-step.md)
@@ -362,7 +466,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A recorder was left unasked, or waited for in vain](recorders-left-unasked.md)
 - [An ended room's backlog kept live rooms from having a base](backlog-starves-live-rooms.md)
 - [A confirmed list had a mark that had just been purged](confirmed-list-has-purged-mark.md)
-- [A press from the playable client was saved in the room's next session](press-lands-in-the-next-session.md): **partly fixed**
+- [A press from the playable client was saved in the room's next session](press-lands-in-the-next-session.md)
 - [A proof and a batch did not test the hand-over](proof-skips-the-hand-over-test.md)
 - [A patch was "proved in 0 other plays"](proved-in-no-other-play.md)
 - [A patch that crashes, or whose check errs, in other plays was proved](proved-though-it-crashes.md)
@@ -418,6 +522,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Access
 
+- [Requests with no token stopped all HTTP for two minutes](tokenless-requests-stop-http.md)
+- [The manual's Prometheus set-up gave any server a token that purges marks](scraper-token-purges-marks.md)
+- [A revoked token got answers, and its denial went to another caller](revoked-token-gets-answers.md)
+- [A revoked token worked again after `recover`](recovery-revives-token.md)
+- [A revoked token worked again after `rebuild`](rebuild-revives-token.md)
 - [Rooms whose tokens have one name can write each other's sessions, and fill the share](rooms-share-a-token.md)
 - [A holder that is restored from a backup opens a released mark](restored-holder-opens-a-released-mark.md)
 - [An expired token released a mark through a slow clock, and a fast clock locked a good token out](expired-token.md)
@@ -443,6 +552,13 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Hangs and crashes
 
+- [Refused edits fill the ledger, and stop F8](refused-edits-stop-f8.md)
+- [A disk with no inodes hangs F8, with no warning](no-inodes-no-warning.md)
+- [`log` never ended on a hang's mark](log-never-ends.md)
+- [One frozen holder made each re-run take 60 s](frozen-holder-stalls-rerun.md)
+- [Locks on files and streams took all threads for one](file-lock-hangs.md)
+- [A named pipe hangs a server](fifo-console-hangs-server.md): **open**
+- [Signal masks were ignored](blocked-signal-misses-ppoll.md)
 - [F8 waits for a minute in a room that logs thousands of runs a second](press-waits-behind-an-unpaced-log.md)
 - [A disk that was replaced long ago makes a restart count as a new disk](old-replacement-stops-releases.md)
 - [Some stalls in fleet runs were never explained](unexplained-stalls.md): **open**
@@ -510,6 +626,18 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Other promises
 
+- [A server with a Unix listener could not be taken over](take-over-stale-unix-socket.md)
+- [A take-over sent to the recorded clients](take-over-sends-to-old-clients.md)
+- [The routes of a mark and a session lack `drops`](show-has-fields-that-route-lacks.md): **open**
+- [A profiler no longer found a game's names](profiler-loses-names.md)
+- [A peek did not wait, and a second group replaced the first](peek-does-not-wait.md)
+- [The web page loses some messages and answers, and does not fit a narrow window](page-has-rough-edges.md): **open**
+- [`log` could not index a vector](log-cannot-index-vector.md)
+- [A batch that could not run left the last green JUnit file](junit-stays-green.md)
+- [A full zone keeps spare copies, and a recorder over its budget](full-zone-keeps-spares.md)
+- [A full ledger gives no warning](full-ledger-no-warning.md)
+- [One half-broken worker failed batches, hung re-runs and kept marks unverified](failing-worker-fails-batch.md)
+- [The bin cannot be emptied with any recorder down](bin-not-emptied.md)
 - [A killed room's widened mark was never verified](widened-kill-mark-never-verified.md)
 - [A level load briefly filled the disk of the unsent folder](level-fills-unsent-disk.md)
 - [A hang after a large read re-ran as identical](hang-after-large-read.md)

@@ -1,5 +1,5 @@
 # A hang's fix was no longer proved once its mark was widened
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed. [A finished step now gets longer](parallel-load-never-reruns.md).
 
 **Found by** a model tester, on e554561 too.
 

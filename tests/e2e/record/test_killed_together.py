@@ -263,9 +263,10 @@ def test_no_step_waits_for_a_disk_that_hangs(shared_cluster, tmp_path):
         wait_until(lambda: is_in_rescue_log(disk, b"unheard"), "the log has caught up")
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="it needs a disk of its own")
 @pytest.fixture
 def tight_server(shared_cluster, tmp_path):
+    if os.geteuid() != 0:
+        pytest.skip("it needs a disk of its own")
     """Its uplink is stopped, and its unsent folder has room for one copy of the file `level`."""
     disk, level = tmp_path / "disk", tmp_path / "level"
     disk.mkdir()
