@@ -9,6 +9,7 @@ Kind: verdict. State: fixed.
 
 **Fix.** It traces the unfinished step until that crashes or times out. `history` says that it leaves that step out. The first try opened the log without that
 step's record, and failed on every such mark.
+The second counted a write that the step had undone.
 
 **Cost.** On a hang's mark, `blame` waits for one step timeout.
 

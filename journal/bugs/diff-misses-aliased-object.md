@@ -9,5 +9,6 @@ Kind: verdict. State: fixed.
 
 **Fix.** `diff` follows the other pointers last, so that a value keeps its usual path. `history` follows the asked value's own pointers to objects that only
 plain pointers hold.
+The first try no longer showed where a pointer was aimed.
 
 **Test.** `test_an_object_with_two_pointers_is_compared` in `tests/e2e/replay/test_diff.py`.

@@ -46,13 +46,19 @@ std::vector<PatternFollower::Change> PatternFollower::changes(const types::World
   for (auto& [path, value] : values_at(world, path_)) {
     const uint64_t digest = value.digest(Value::Views::kByContents, Value::Pointers::kByAddressToo);
     if (const auto old = gone.extract(path); old.empty() || old.mapped() != digest) {
-      const bool is_shared = value.form() == Value::Form::kPointer && value.shares_target();
+      // A pointer that is aimed anew shows where to. Otherwise its target has changed.
+      const bool is_pointer = value.form() == Value::Form::kPointer;
+      const uint64_t aim = is_pointer ? world.read(value.address()) : 0;
+      const bool is_shared =
+          std::exchange(aims_[path], aim) == aim && is_pointer && value.shares_target();
       changes.emplace_back(path, is_shared ? value.target() : std::move(value));
     }
     digests_.emplace_back(std::move(path), digest);
   }
   for (const auto& [path, digest] : earlier) {
-    if (gone.contains(path)) changes.emplace_back(path, std::nullopt);
+    if (!gone.contains(path)) continue;
+    changes.emplace_back(path, std::nullopt);
+    aims_.erase(path);
   }
   return changes;
 }

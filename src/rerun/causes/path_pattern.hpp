@@ -1,6 +1,8 @@
 // Paths in which "[]" stands for each element, such as "enemies[].health".
 #pragma once
 
+#include <map>
+
 #include "state/types/value.hpp"
 
 namespace tickrec::rerun {
@@ -24,6 +26,7 @@ class PatternFollower {
  private:
   std::string path_;
   std::vector<std::pair<std::string, uint64_t>> digests_;
+  std::map<std::string, uint64_t> aims_;  // Of the pointers among them.
 };
 
 }  // namespace tickrec::rerun

@@ -178,6 +178,9 @@ class TracedStep {
     if (!is_unfinished_ && !traced.failure().empty())
       fail(Cause::kSystem, "step {} could not be watched: {}", step, traced.failure());
     if (!is_unfinished_ && is_new(after_, stores)) stores.push_back({after_});
+    // As for any step, it does not count if it has put the value back.
+    if (is_unfinished_ && !stores.empty() && stores.back().result.identity == before_.identity)
+      return {};
     for (Store& store : stores) {
       if (store.result.identity == before_.identity) store.result.text = before_.text;
       if (store.result.identity == after_.identity) store.result.text = after_.text;

@@ -648,6 +648,12 @@ int next_entry(lua_State* lua) {
     for (const int index : {kNextOther, 1, 2}) lua_pushvalue(lua, index);
     lua_call(lua, 2, 2);
     const lua_Integer key = lua_isinteger(lua, -2) != 0 ? lua_tointeger(lua, -2) : 0;
+    if (lua_type(lua, -2) == LUA_TSTRING && lua_tointeger(lua, kLength) > 0) {
+      fail(Cause::kInvalid,
+           "this table has a list and also the field '{}'; write `ipairs` for the list, or `pairs` "
+           "for both",
+           printable(text_at(lua, -2)));
+    }
     if (key < 1 || key > lua_tointeger(lua, kLength)) return 2;
     lua_copy(lua, -2, 2);
   }

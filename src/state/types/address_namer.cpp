@@ -127,6 +127,13 @@ bool AddressNamer::is_typed(uint64_t address) const {
   return region != nullptr && region->match != nullptr;
 }
 
+bool AddressNamer::is_embedded(uint64_t address, uint64_t size) const {
+  const Region* region = index_->census.leaf_at(address).region;
+  if (region == nullptr || region->match == nullptr) return false;
+  return (region->holder != nullptr && !region->holder->original().is_pointer()) ||
+         (address - region->address) % region->stride() + size < region->stride();
+}
+
 std::string AddressNamer::name_of_target(uint64_t address, const Type* target) const {
   if (const std::optional<Run> object = index_->world.object_at(address);
       object && (target == nullptr || target->is_polymorphic))

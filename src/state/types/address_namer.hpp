@@ -23,6 +23,8 @@ class AddressNamer {
   const Type* type_at(uint64_t address) const;
   // Whether a value that is more than bytes holds it, so that some path leads there.
   bool is_typed(uint64_t address) const;
+  // Whether a value of that size is a container's element, or a part of something larger.
+  bool is_embedded(uint64_t address, uint64_t size) const;
   // What a pointer to `address` means: the value of type `target` if that is given, else the
   // largest that starts there.
   std::string name_of_target(uint64_t address, const Type* target) const;

@@ -161,6 +161,9 @@ Value Value::member(const Field& field) const {
   }
   const uint64_t stride = field.type->element->size;
   if (stride == 0 || end < first + field.type->size + stride) return declared;
+  if (!is_flexible &&
+      (!field.type->name.empty() || shared_->places().is_embedded(address_, type_->size)))
+    return declared;  // A std::array, or one with neighbours.
   const uint64_t count = (end - first) / stride;
   Type longer = *field.type;
   longer.size = count * stride;

@@ -20,10 +20,10 @@ GAME = world("""
     struct Chest { int count; int items[1]; };
     struct Door { void open() {} };
     void idle() {} void die() { __builtin_trap(); }""", ["map"])
-SCRIPT = """players = {{gold = 5}, {gold = 5}, {gold = 5}, bot = {gold = 5}}
+SCRIPT = """players = {{gold = 5}, {gold = 5}, {gold = 5}, [0] = {gold = 5}}
     function on_step(n)
       if n == 30 then players[2] = nil end
-      if n == 70 then players[3].gold, players.bot.gold = -1, 9 end
+      if n == 70 then players[3].gold, players[0].gold = -1, 9 end
     end"""
 
 
@@ -50,6 +50,7 @@ def test_it_fails_where_the_game_breaks_the_rule(find, body):
     ("expect(w.solid)", "~= 0"), ("expect(w.alive & 4)", "~= 0"),
     ("expect(w.carrier ~= -1)", "0xffffffff"), ("expect(#w.chest.items == 1)", "own count"),
     ("for _, item in each(w.bag.items) do expect(item > 0) end", "own count"),
+    ("for _ in each({10, 20, n = 2}) do end", "ipairs"),
     ("expect(alive ~= 0)", "world.alive"), ("expect(w.solid ~= qfalse)", "in quotes"),
     ("expect(step.numbr ~= 70)", "a step has"), ("next(step) expect(step.n ~= 70)", "a step has"),
     ("for _, m in each(step.messages) do expect(m.text ~= 'x') end", "a message has")])

@@ -188,3 +188,11 @@ def test_the_step_that_crashed_is_searched(shop):
 def test_all_writes_include_those_before_the_window(shop):
     file = shop.play(shop.build(world("int hp = 0;", "if (n % 80 == 5) ++hp;")), 100, lead=50)
     assert [one["step"] for one in shop.json("blame", file, "hp", "--all")["writes"]] == [5, 85]
+
+
+def test_a_write_that_the_crashed_step_undid_does_not_count(shop):
+    game = world("volatile int hp = 1;", """
+        if (n == 40) hp = 0;
+        if (n == 70) hp = 5, hp = 0, __builtin_trap();""")
+    file = shop.play(shop.build(game), 100, crashes=True)
+    assert shop.json("blame", file, "hp")["writes"][0]["step"] == 40

@@ -87,3 +87,16 @@ def test_a_scripts_locals_are_compared(shop):
     script = "local score = 0 function on_step(n) if n == 60 then score = 55 end end"
     file = shop.play(shop.build_scripts(script)[0], 100, lead=60)
     assert diff(shop, file, 59, 60) == ["lua.on_step.(local score): 0 -> 55"]
+
+
+def test_a_pointer_into_a_vector_leads_to_one_element(shop):
+    game = world("struct Foe { int hp, slots[1]; }; std::vector<Foe> foes{{1, 2}, {3, 4}, {5, 6}};"
+                 "Foe* aim = &foes[0];", "if (n == 60) foes[1].hp = 9;", headers=["vector"])
+    assert diff(shop, shop.play(shop.build(game), 100, lead=60), 59, 60) == ["foes[1].hp: 3 -> 9"]
+
+
+def test_history_says_where_a_pointer_is_aimed(shop):
+    game = world("struct Foe { int hp; } *one = new Foe{9}, *other = new Foe{9}, *aim = one;",
+                 "if (n == 60) aim = other;")
+    changes = shop.json("history", shop.play(shop.build(game), 100), "aim")["changes"]
+    assert changes[-1]["step"] == 60 and "other" in changes[-1]["value"]
