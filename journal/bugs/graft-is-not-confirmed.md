@@ -9,4 +9,4 @@ Kind: wrong answers. State: open.
 
 **Fix.** Tried, and not landed: play from step 0 after the window, and give that play's verdict if it differs. It mended the first two cases. About 15 tests then failed, some since they assert today's rule, and they were not all traced.
 
-**Test.** `test_earlier_steps.py::test_the_default_is_the_window_and_says_so` asserts today's answer.
+**Test.** `tests/e2e/patch/test_open_wrong_answers.py`, expected to fail.
