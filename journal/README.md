@@ -185,3 +185,5 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Timing blame and bisect](timing-blame-and-bisect.md)
 - [How debug goes backwards](going-backwards.md)
 - [Every bug, with its cause and its test](bugs/README.md)
+
+[What the fixes of 0.3.0 cost](cost-of-the-fixes.md).
