@@ -229,6 +229,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
+- [Open cases with no fix tried](cases-with-no-fix-tried.md): **open**
 - [A check took 0 for true](zero-passes-expect.md)
 - [A waiting thread kept an old constant](waiting-thread-keeps-old-constant.md)
 - [A worker showed another mark's patched values, and died of an empty range](view-of-another-marks-patch.md)
