@@ -10,6 +10,9 @@ Kind: verdict. State: fixed.
 **Fix.** If a function's closures change, the world must point to no code that is instantiated for a lambda of that function. The first try missed clang's
 closures in an inlined function, which has no name there.
 
-**Cost.** Such a patch plays from step 0. So does one that changes only a passing lambda in a function that also stores one. That was grafted before, so its test, `tailor_passing_captures`, is now expected to fail.
+The second also refused a patch to a passing lambda in a function that stores another (`tailor_passing_captures`). Such code is now let through if
+its template's arguments show that its own lambda is unchanged.
+
+**Cost.** Such a patch plays from step 0.
 
 **Test.** `test_a_delegates_captures_may_change_places` in `tests/e2e/patch/test_stale_world.py`.

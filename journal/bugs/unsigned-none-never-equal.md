@@ -8,5 +8,6 @@ Kind: verdict. State: fixed.
 **Cause.** The value became a 64-bit Lua integer.
 
 **Fix.** Comparing two integers that are equal only in 32 bits is an error. A key is converted as the game converts it.
+The first try also refused an `int64_t` of 4294967295 beside -1. `lua_widths.cpp` now notes which numbers were read as 32 bits.
 
 **Test.** `tests/e2e/checks/test_silent_passes.py`.

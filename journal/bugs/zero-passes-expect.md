@@ -11,8 +11,8 @@ Kind: verdict. State: fixed.
 `lua_conditions.cpp` puts that test round each operand of `if`, `while`, `until`, `not` and `and` too.
 
 The first try refused every 0 there. Ten checks in `bench/` rightly say `if value then` or `if was and gold < was`, and would have broken.
-So a variable that the check calculates with follows Lua's rule. Eleven tests began with `w.goal and` of an enum that is 0, and now say `w.goal ~= nil and`.
+So a variable that the check calculates with follows Lua's rule. That [still refused too much](present-zero-refused.md).
 
-**Cost.** A check that meant "is it there" of a number that can be 0 must now say `~= nil`.
+**Cost.** A check that meant "is it there" of a plain number of C's that can be 0 must now say `~= nil`.
 
 **Test.** `tests/e2e/checks/test_silent_passes.py`.

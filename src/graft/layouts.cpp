@@ -311,10 +311,18 @@ void check_closures(const Placement& placement, Shapes& shapes, Findings& findin
     }
     if (found && !closure->fields.empty()) changed.emplace(function, *found);
   }
+  const auto keeps_its_captures = [&](const elf::Symbol& old) {
+    const elf::Symbol* const now = placement.counterparts().of(old);
+    const std::vector<const Type*> own = before.closures_of(old);
+    return now != nullptr && !own.empty() &&
+           std::ranges::equal(
+               own, after.closures_of(*now),
+               [&](const Type* one, const Type* other) { return !shapes.between(*one, *other); });
+  };
   for (const auto& [function, difference] : changed) {
     for (const elf::Symbol& old : placement.recorded().file().symbols()) {
       if (old.kind == elf::Symbol::Kind::kFunction && before.callable_of(old) == nullptr &&
-          is_made_for_a_lambda_of(old, function))
+          is_made_for_a_lambda_of(old, function) && !keeps_its_captures(old))
         findings.if_pointed_to.push_back(
             {old.address, 1, other_layout("what a stored lambda captures", difference)});
     }

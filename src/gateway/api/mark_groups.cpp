@@ -4,6 +4,7 @@
 #include <cstring>
 #include <optional>
 
+#include "base/text_file.hpp"
 #include "format/object.hpp"
 #include "protocol/edit_keys.hpp"
 
@@ -62,7 +63,8 @@ std::string without_varying_numbers(std::string_view reason) {
 
 std::optional<Label> label_by_check(const MarkSummary& summary) {
   if (const std::string lua = value_of(summary.facts(), protocol::kCheckKey); !lua.empty()) {
-    const ObjectId id = format::object_id(lua.substr(0, lua.find(protocol::kBeforeAddedRenames)));
+    const ObjectId id =
+        format::object_id(as_plain_text(lua.substr(0, lua.find(protocol::kBeforeAddedRenames))));
     return Label{std::string(kCheckTag) + id.hex().substr(0, kDigitsInCheckTag),
                  {"check", value_of(summary.facts(), protocol::kCheckNameKey)}};
   }

@@ -1,13 +1,14 @@
 #include "rerun/checks/check.hpp"
 
-#include "base/files.hpp"
 #include "base/limits.hpp"
 #include "base/text.hpp"
+#include "base/text_file.hpp"
 #include "rerun/checks/lua_globals.hpp"
 #include "rerun/checks/lua_renames.hpp"
 #include "rerun/checks/lua_source.hpp"
 #include "rerun/checks/lua_values.hpp"
 #include "rerun/checks/lua_variables.hpp"
+#include "rerun/checks/lua_widths.hpp"
 #include "state/scripts/function.hpp"
 
 namespace tickrec::rerun {
@@ -63,7 +64,7 @@ std::string format_arguments(lua_State* lua, int first, const std::string& other
 }  // namespace
 
 CheckSource CheckSource::read(const std::filesystem::path& path) {
-  return {path.filename().string(), read_file(path)};
+  return {path.filename().string(), read_text_file(path)};
 }
 
 Check::Check(const CheckSource& source)
@@ -142,11 +143,12 @@ int Check::load(lua_State* lua) {
   const std::string name = "@" + source.name;
   // As it is written first, so that a syntax error quotes that.
   const std::string written(scripts::source_in(source.lua));
-  for (const std::string& text : {written, adapted_source(written)}) {
-    if (luaL_loadbufferx(lua, text.data(), text.size(), name.c_str(), "t") != LUA_OK)
-      return lua_error(lua);
-  }
-  refuse_unknown_globals(lua, scripts::compile(written, source.name));
+  const auto compiles = [&](const std::string& text) {
+    return luaL_loadbufferx(lua, text.data(), text.size(), name.c_str(), "t") == LUA_OK;
+  };
+  if (!compiles(written) || !compiles(adapted_source(lua, written))) return lua_error(lua);
+  open_widths(lua, written);
+  refuse_unknown_globals(lua, scripts::compile(written, source.name), written);
   call_watched(lua, 0, 0);
   if (lua_getglobal(lua, "check") != LUA_TFUNCTION) {
     fail(Cause::kInvalid, "{} must define function check(world, step)", source.name);

@@ -1,131 +1,235 @@
 #include "rerun/checks/lua_conditions.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
-#include <set>
-#include <vector>
+#include <ranges>
 
 #include "base/error.hpp"
 #include "rerun/checks/lua_enums.hpp"
 #include "rerun/checks/lua_plumbing.hpp"
+#include "rerun/checks/origins.hpp"
 #include "state/scripts/tokens.hpp"
 
 namespace tickrec::rerun {
 namespace {
 
-bool is_among(std::string_view token, std::initializer_list<std::string_view> tokens) {
-  return std::ranges::count(tokens, token) > 0;
+using Range = Expressions::Range;
+
+// In the registry. The first two are sets of names.
+constexpr const char* kFalseZeros = "tickrec.false_zeros";
+constexpr const char* kConsumedFields = "tickrec.consumed_fields";
+constexpr const char* kHasUnguardedExpect = "tickrec.has_unguarded_expect";
+constexpr char kElementUse = 0;  // By its address.
+
+bool is_arithmetic(std::string_view token) {
+  return is_among(token, {"+", "-", "*", "/", "//", "%", "<", "<=", ">", ">="});
 }
 
-// Whether an expression ends between the two tokens, other than at a bracket or a comma.
-bool ends_between(std::string_view previous, std::string_view token) {
-  const bool has_operand = scripts::is_name(previous) || scripts::is_literal(previous) ||
-                           is_among(previous, {")", "]", "}", "...", "end"});
-  return has_operand &&
-         (scripts::is_name(token) ||
-          is_among(token, {";", "::", "break", "do", "else", "elseif", "end", "for", "function",
-                           "goto", "if", "local", "repeat", "return", "then", "until", "while"}));
-}
+bool is_equality(std::string_view token) { return token == "==" || token == "~="; }
 
-using Tokens = std::vector<std::string_view>;
-
-// The variables, and elements of variables, that a source calculates with or orders.
-class Quantities {
+class Guards {
  public:
-  explicit Quantities(const Tokens& tokens) : tokens_(tokens) {
-    for (size_t i = 0; i < tokens.size(); ++i) {
+  explicit Guards(std::string_view source) : text_(source), source_(source), origins_(source_) {
+    for (size_t i = 0; i < source_.size(); ++i) {
       const size_t end = end_of_variable(i);
-      if (end > i && (is_arithmetic(at(i - 1)) || is_arithmetic(at(end)))) names_.insert(tokens[i]);
+      if (end > i && (is_arithmetic(at(i - 1)) || is_arithmetic(at(end))))
+        quantities_.insert(at(i));
+    }
+    for (size_t i = 0; i < source_.size(); ++i) find_conditions(i);
+    for (size_t i = 0; i < source_.size(); ++i) {
+      if (scripts::is_name(at(i))) note_use_of_name(i);
+    }
+    for (size_t i = 0; i < source_.size(); ++i) {
+      if (const ElementUse use = at(i) == "]" ? use_of_element(i) : ElementUse::kUnknown;
+          use != ElementUse::kUnknown)
+        before_[i] += fmt::format(", {}, {}", kConditionFunction, static_cast<int>(use));
     }
   }
 
-  // The end of one that starts at that token, or else that token.
-  size_t end_of(size_t first) const {
-    return names_.contains(at(first)) ? end_of_variable(first) : first;
+  const Origins& origins() const { return origins_; }
+  bool has_unguarded_expect() const { return has_unguarded_expect_; }
+
+  std::string text() {
+    std::string guarded;
+    std::string_view previous = text_.substr(0, 0);
+    for (size_t i = 0; i < source_.size(); previous = at(i++)) {
+      guarded.append(previous.end(), at(i).begin()).append(before_[i]).append(at(i));
+      guarded.append(ends_.count(i + 1), ')');
+    }
+    return guarded;
   }
 
  private:
-  static bool is_arithmetic(std::string_view token) {
-    return is_among(token, {"+", "-", "*", "/", "//", "%", "<", "<=", ">", ">="});
-  }
-  std::string_view at(size_t index) const { return index < tokens_.size() ? tokens_[index] : ""; }
+  std::string_view at(size_t index) const { return source_.at(index); }
 
+  // Of a variable or an element of one that starts at that token, or else that token.
   size_t end_of_variable(size_t first) const {
     if (!scripts::is_name(at(first)) || is_among(at(first - 1), {".", ":"})) return first;
     size_t end = first + 1;
-    for (int depth = 0; end < tokens_.size() && (depth > 0 || at(end) == "["); ++end)
-      depth += at(end) == "[" ? 1 : at(end) == "]" ? -1 : 0;
+    while (at(end) == "[") end = source_.partner(end) + 1;
     return is_among(at(end), {".", ":", "(", "{"}) ? first : end;
   }
 
-  const Tokens& tokens_;
-  std::set<std::string_view> names_;
+  void find_conditions(size_t token) {
+    const bool is_expected = at(token) == "(" && at(token - 1) == "expect" &&
+                             !is_among(at(token - 2), {"function", ".", ":"});
+    const bool is_condition =
+        is_expected || is_among(at(token), {"if", "elseif", "while", "until"});
+    has_unguarded_expect_ |=
+        at(token) == "expect" && (at(token + 1) != "(" || at(token - 1) == ".");
+    if (at(token) == "not") guard(source_.negated_from(token + 1), true);
+    if (!is_condition && !is_among(at(token), {"(", "[", "{", ",", ";", "=", "return", "in"}))
+      return;
+    for (const Range operand : source_.operands_from(token + 1)) {
+      const bool is_left = at(operand.end) == "and";
+      if (is_left || is_condition) guard(operand, is_left || !is_expected);
+    }
+  }
+
+  void guard(Range operand, bool may_ask_for_presence) {
+    const std::vector<std::string_view> operators = source_.operators_in(operand);
+    if (std::ranges::any_of(operators, is_comparison) || at(operand.first) == "not") return;
+    tested_.insert(operand.end - 1);
+    if (may_ask_for_presence && quantities_.contains(at(operand.first)) &&
+        end_of_variable(operand.first) == operand.end)
+      return;
+    // What is never nil can be tested only in C's sense.
+    const Origins::Names names = !operators.empty() || scripts::is_numeral(at(operand.first))
+                                     ? Origins::Names{Origins::kBits}
+                                     : origins_.of(operand);
+    if (names.empty()) return;
+    before_[operand.first] = fmt::format(" {}('{}', ", kConditionFunction, fmt::join(names, " "));
+    ends_.insert(operand.end);
+  }
+
+  // Of the path that ends at that token.
+  bool is_asked_for(size_t last) const {
+    const size_t first = source_.start_of_path(last);
+    return at(last + 1) == "or" || (is_equality(at(last + 1)) && at(last + 2) == "nil") ||
+           (is_equality(at(first - 1)) && at(first - 2) == "nil") ||
+           (at(first - 2) == "type" && at(first - 1) == "(");
+  }
+
+  ElementUse use_of_path(size_t last) const {
+    if (is_asked_for(last) || is_among(at(last + 1), {".", ":", "[", "("}))
+      return ElementUse::kUnknown;
+    if (tested_.contains(last)) return ElementUse::kTested;
+    return is_equality(at(last + 1)) || is_equality(at(source_.start_of_path(last) - 1))
+               ? ElementUse::kCompared
+               : ElementUse::kUnknown;
+  }
+
+  void note_use_of_name(size_t token) {
+    if (is_asked_for(token) || tested_.contains(token)) asked_names_.insert(at(token));
+    if (use_of_path(token) == ElementUse::kCompared) compared_names_.insert(at(token));
+  }
+
+  ElementUse use_of_element(size_t bracket) const {
+    const std::string_view target = origins_.target_of(source_.start_of_path(bracket));
+    const bool is_whole_value = !scripts::is_binary_operator(at(bracket + 1)) &&
+                                !is_among(at(bracket + 1), {".", ":", "["});
+    return is_whole_value && compared_names_.contains(target) && !asked_names_.contains(target)
+               ? ElementUse::kCompared
+               : use_of_path(bracket);
+  }
+
+  const std::string_view text_;
+  const Expressions source_;
+  const Origins origins_;
+  Origins::Names quantities_, asked_names_, compared_names_;
+  std::set<size_t> tested_;  // The last tokens of conditions.
+  std::map<size_t, std::string> before_;
+  std::multiset<size_t> ends_;  // Of guards.
+  bool has_unguarded_expect_ = false;
 };
 
-// What is open within one pair of brackets, or one block.
-struct Level {
-  size_t operand_token = 0,
-         operand_offset = 0;  // Where the latest operand of `and` or `or` begins.
-  bool is_in_condition = false;
-};
-
-template <int Operand>
-int pass_on(lua_State* lua) {
-  lua_settop(lua, Operand);
-  refuse_zero(lua, Operand);
-  return 1;
+bool has(lua_State* lua, const char* set, std::string_view name) {
+  luaL_getsubtable(lua, LUA_REGISTRYINDEX, set);
+  lua_pushlstring(lua, name.data(), name.size());
+  const bool is_there = lua_rawget(lua, -2) != LUA_TNIL;
+  lua_pop(lua, 2);
+  return is_there;
 }
 
-}  // namespace
+void insert(lua_State* lua, const char* set, std::string_view name) {
+  luaL_getsubtable(lua, LUA_REGISTRYINDEX, set);
+  lua_pushlstring(lua, name.data(), name.size());
+  lua_pushboolean(lua, 1);
+  lua_rawset(lua, -3);
+  lua_pop(lua, 1);
+}
 
-void refuse_zero(lua_State* lua, int condition) {
+void refuse_false_zero(lua_State* lua, int condition, std::string_view origins) {
   const int type = lua_type(lua, condition);
   const EnumValue* const named = type == LUA_TUSERDATA ? enum_at(lua, condition) : nullptr;
-  if (named != nullptr ? named->number == 0
-                       : type == LUA_TNUMBER && lua_tonumber(lua, condition) == 0) {
+  const auto has_given_one = [&](auto word) {
+    const std::string_view name(word.begin(), word.end());
+    return name == Origins::kBits || has(lua, kFalseZeros, name);
+  };
+  if (named != nullptr ? named->number == 0 && named->may_be_a_flag
+                       : type == LUA_TNUMBER && lua_tonumber(lua, condition) == 0 &&
+                             std::ranges::any_of(origins | std::views::split(' '), has_given_one)) {
     fail(Cause::kInvalid,
          "this condition is 0, which C takes for false and Lua for true; write `~= 0`, or `~= nil` "
          "to ask whether it is there");
   }
 }
 
-std::string with_guarded_conditions(std::string_view source) {
-  const Tokens tokens = scripts::tokens_of(source);
-  const Quantities quantities(tokens);
-  std::string guarded;
-  std::vector<Level> levels(1);
-  const auto guard_operand = [&](size_t end) {
-    if (quantities.end_of(levels.back().operand_token) == end) return;
-    guarded.insert(levels.back().operand_offset, fmt::format(" {}(", kConditionFunction)) += ')';
-  };
-  std::string_view previous = source.substr(0, 0);
-  for (size_t i = 0; i < tokens.size(); previous = tokens[i++]) {
-    const std::string_view token = tokens[i];
-    const bool ends = ends_between(previous, token);
-    if (token == "and" || (levels.back().is_in_condition && (ends || token == "or")))
-      guard_operand(i);
-    if (ends) levels.back().is_in_condition = false;
-    guarded.append(previous.end(), token.end());
-    if (is_among(token, {"(", "[", "{", "function", "do", "if"})) levels.emplace_back();
-    if (is_among(token, {")", "]", "}", "end"}) && levels.size() > 1) levels.pop_back();
-    // Only `^` binds more tightly, and its right operand is just what `not` would have taken.
-    if (token == "not" && quantities.end_of(i + 1) == i + 1)
-      guarded += fmt::format(" {}^", kConditionMark);
-    const bool begins_condition = is_among(token, {"if", "elseif", "while", "until"});
-    if (begins_condition ||
-        is_among(token, {"(", "[", "{", ",", ";", "=", "return", "in", "and", "or"}))
-      levels.back() = {i + 1, guarded.size(), begins_condition || levels.back().is_in_condition};
-  }
-  if (levels.back().is_in_condition) guard_operand(tokens.size());
-  return guarded;
+// Given the origins, and then all the values of the operand.
+int pass_on(lua_State* lua) {
+  refuse_false_zero(lua, 2, text_at(lua, 1));
+  return lua_gettop(lua) - 1;
 }
 
-void open_conditions(lua_State* lua) {
-  lua_register(lua, kConditionFunction, guarded<pass_on<1>>);
-  constexpr luaL_Reg kMethods[] = {{"__pow", guarded<pass_on<2>>}, {}};
-  define_type(lua, kConditionMark, kMethods);
-  lua_newtable(lua);
-  luaL_setmetatable(lua, kConditionMark);
-  lua_setglobal(lua, kConditionMark);
+}  // namespace
+
+void open_conditions(lua_State* lua) { lua_register(lua, kConditionFunction, guarded<pass_on>); }
+
+std::string with_guarded_conditions(lua_State* lua, std::string_view source) {
+  Guards guards(source);
+  for (const std::string_view name : guards.origins().consumed_fields())
+    insert(lua, kConsumedFields, name);
+  lua_pushboolean(lua, static_cast<int>(guards.has_unguarded_expect()));
+  lua_setfield(lua, LUA_REGISTRYINDEX, kHasUnguardedExpect);
+  return guards.text();
+}
+
+bool may_be_a_flag(const types::Value& value) {
+  return value.type().kind != types::Kind::kLuaState && !value.type().is_scoped &&
+         !value.is_in_optional() && value.holder() == types::Kind::kOpaque;
+}
+
+void note_false_zero(lua_State* lua, std::string_view field) {
+  insert(lua, kFalseZeros, field);
+  if (!has(lua, kConsumedFields, field)) insert(lua, kFalseZeros, Origins::kAny);
+}
+
+void refuse_unguarded_zero(lua_State* lua, int condition) {
+  if (lua_isboolean(lua, condition)) return;
+  lua_getfield(lua, LUA_REGISTRYINDEX, kHasUnguardedExpect);
+  if (lua_toboolean(lua, -1) != 0) refuse_false_zero(lua, condition, Origins::kBits);
+  lua_pop(lua, 1);
+}
+
+void note_element_use(lua_State* lua) {
+  lua_pushinteger(lua, lua_tocfunction(lua, 2) == guarded<pass_on> ? lua_tointeger(lua, 3) : 0);
+  lua_rawsetp(lua, LUA_REGISTRYINDEX, &kElementUse);
+}
+
+// An empty list has nothing that the check could have missed.
+void refuse_missing_element(lua_State* lua, const types::Value& list, int index) {
+  lua_rawgetp(lua, LUA_REGISTRYINDEX, &kElementUse);
+  const auto use = static_cast<ElementUse>(lua_tointeger(lua, -1));
+  lua_pop(lua, 1);
+  if (use == ElementUse::kUnknown || list.form() == types::Value::Form::kTable || list.size() == 0)
+    return;
+  const std::optional<types::Value> first = list.element(0);
+  if (use == ElementUse::kTested && (!first || first->type().kind != types::Kind::kBool)) return;
+  fail(Cause::kInvalid,
+       "there is no element {} in this list of {}, which starts at 0; write `index < #list` or "
+       "`~= nil` to ask whether it is there",
+       luaL_tolstring(lua, index, nullptr), list.size());
 }
 
 }  // namespace tickrec::rerun

@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "rerun/checks/lua_conditions.hpp"
 #include "rerun/checks/lua_plumbing.hpp"
 #include "rerun/checks/lua_renames.hpp"
 #include "rerun/checks/lua_unsigned.hpp"
@@ -51,6 +52,7 @@ void replace_by_own_number(lua_State* lua, int index) {
 int index_enum(lua_State* lua) {
   const std::string_view field = luaL_checkstring(lua, 2);
   if (field == "value") {
+    if (enum_at(lua, 1)->number == 0) note_false_zero(lua, field);
     replace_by_own_number(lua, 1);
     lua_settop(lua, 1);
   } else if (field == "name") {

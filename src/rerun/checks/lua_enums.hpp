@@ -12,6 +12,7 @@ namespace tickrec::rerun {
 struct EnumValue {
   const types::Type* type;
   int64_t number;
+  bool may_be_a_flag = true;  // See lua_conditions.hpp.
 };
 
 void open_enums(lua_State* lua);

@@ -2,8 +2,9 @@
 
 #include <initializer_list>
 
+#include "rerun/checks/lua_callbacks.hpp"
 #include "rerun/checks/lua_plumbing.hpp"
-#include "rerun/checks/lua_unsigned.hpp"
+#include "rerun/checks/lua_widths.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -29,7 +30,7 @@ int compare_with_left(lua_State* lua) {
   bool is_equal = lua_rawequal(lua, 2, 3) != 0;
   if (!is_equal && !lua_isnil(lua, 2) && !lua_isnil(lua, 3) &&
       (lua_type(lua, 2) != lua_type(lua, 3) || lua_type(lua, 2) == LUA_TUSERDATA ||
-       are_one_in_32_bits(lua, 2, 3))) {
+       are_one_in_32_bits(lua, 2, 3) || are_callback_and_name(lua, 2, 3))) {
     lua_pushvalue(lua, lua_upvalueindex(2));
     lua_insert(lua, 2);
     lua_call(lua, 2, 1);

@@ -13,7 +13,7 @@ constexpr const char* kEqualsMark = "tickrec_equals";
 constexpr const char* kDiffersMark = "tickrec_differs";
 
 // `are_equal` is given the two operands if neither is nil, and they are of two types or are
-// userdata, or are integers that differ only as 64-bit numbers.
+// userdata, or are such as lua_widths.hpp or lua_callbacks.hpp speaks of.
 void open_equality(lua_State* lua, lua_CFunction are_equal);
 
 }  // namespace tickrec::rerun

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "rerun/checks/expressions.hpp"
 #include "rerun/checks/lua_plumbing.hpp"
 
 namespace tickrec::rerun {
@@ -43,9 +44,16 @@ int index_globals(lua_State* lua) {
 
 }  // namespace
 
-void refuse_unknown_globals(lua_State* lua, const scripts::Function& check) {
+void refuse_unknown_globals(lua_State* lua, const scripts::Function& check,
+                            std::string_view source) {
   Globals globals;
   globals.add_those_of(check);
+  const Expressions tokens(source);
+  for (size_t i = 0; i < tokens.size(); ++i) {
+    if (!is_among(tokens.at(i), {"_G", "_ENV"})) continue;
+    if (tokens.at(i + 1) != ".") return;
+    globals.assigned.emplace(tokens.at(i + 2));
+  }
   lua_pushglobaltable(lua);
   lua_newtable(lua);
   lua_newtable(lua);

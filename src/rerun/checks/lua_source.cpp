@@ -14,8 +14,8 @@
 namespace tickrec::rerun {
 namespace {
 
-constexpr std::array kHelpers = {kKeyFunction,     kEqualsMark,        kDiffersMark,
-                                 kLiteralFunction, kConditionFunction, kConditionMark};
+constexpr std::array kHelpers = {kKeyFunction, kEqualsMark, kDiffersMark, kLiteralFunction,
+                                 kConditionFunction};
 
 // Whether a table after that token, in a source that compiles, is a call's argument: `f{...}`.
 bool ends_a_callee(std::string_view token) {
@@ -25,8 +25,8 @@ bool ends_a_callee(std::string_view token) {
 
 }  // namespace
 
-std::string adapted_source(std::string_view written) {
-  const std::string guarded = with_guarded_conditions(written);
+std::string adapted_source(lua_State* lua, std::string_view written) {
+  const std::string guarded = with_guarded_conditions(lua, written);
   const std::string_view source = guarded;
   // As locals, so that they are found whatever the check makes of `_ENV`.
   std::string adapted = fmt::format("local {0} = {0};", fmt::join(kHelpers, ","));

@@ -253,12 +253,6 @@ std::optional<std::string> as_large_numeral(std::string_view token) {
   return fmt::format("{}'{}'", kLiteralFunction, token);
 }
 
-bool are_one_in_32_bits(lua_State* lua, int one, int other) {
-  if (lua_isinteger(lua, one) == 0 || lua_isinteger(lua, other) == 0) return false;
-  const auto [low, high] = std::minmax({lua_tointeger(lua, one), lua_tointeger(lua, other)});
-  return low < 0 && low >= INT32_MIN && high == (low & UINT32_MAX);
-}
-
 bool equals_large_unsigned(lua_State* lua, int large, int other) {
   const std::optional<uint64_t> bits = large_unsigned(lua, large);
   if (!bits || lua_type(lua, other) != LUA_TNUMBER) return false;

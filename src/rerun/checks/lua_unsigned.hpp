@@ -20,7 +20,5 @@ std::optional<std::string> as_large_numeral(std::string_view token);
 bool equals_large_unsigned(lua_State* lua, int large, int other);
 std::optional<uint64_t> large_unsigned(lua_State* lua, int argument);
 void push_unsigned(lua_State* lua, uint64_t value);
-// Whether they are a negative integer, and what a uint32_t makes of that.
-bool are_one_in_32_bits(lua_State* lua, int one, int other);
 
 }  // namespace tickrec::rerun

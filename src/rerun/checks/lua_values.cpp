@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "rerun/checks/identity.hpp"
+#include "rerun/checks/lua_callbacks.hpp"
 #include "rerun/checks/lua_conditions.hpp"
 #include "rerun/checks/lua_durations.hpp"
 #include "rerun/checks/lua_enums.hpp"
@@ -18,6 +19,7 @@
 #include "rerun/checks/lua_source.hpp"
 #include "rerun/checks/lua_step.hpp"
 #include "rerun/checks/lua_unsigned.hpp"
+#include "rerun/checks/lua_widths.hpp"
 #include "rerun/checks/wrappers.hpp"
 #include "state/types/fingerprint.hpp"
 
@@ -124,17 +126,18 @@ int raw_equal(lua_State* lua) {
   return 1;
 }
 
+// `field` is the name that the check has read it by, if any.
 void push_value(lua_State* lua, const std::optional<Value>& value, lua_Integer step,
-                bool is_reference = false) {
+                std::string_view field = "", bool is_reference = false) {
   if (!value) return lua_pushnil(lua);
   // Lua takes any object for true, so a flag cannot stay one. A duration stays, to keep its unit.
   if (const auto held = is_atomic(value->type()) ? only_member_of(*value) : std::nullopt)
-    return push_value(lua, held, step);
+    return push_value(lua, held, step, field);
   if (const auto pointer = pointer_standing_for(*value)) return push_value(lua, pointer, step);
   if (const auto link =
           is_a_reference_wrapper(value->type()) ? only_member_of(*value) : std::nullopt) {
     const std::optional<bool> flag = flag_behind(*link);
-    return flag ? PushScalar{lua}(*flag) : push_value(lua, link, step, true);
+    return flag ? PushScalar{lua}(*flag) : push_value(lua, link, step, field, true);
   }
   if (value->type().is_reference && value->form() == Value::Form::kPointer &&
       value->type().element != nullptr && !value->type().element->is_pointer()) {
@@ -143,7 +146,7 @@ void push_value(lua_State* lua, const std::optional<Value>& value, lua_Integer s
   if (value->form() != Value::Form::kScalar)
     return push_part(lua, *value, step, is_reference || value->type().is_reference);
   if (value->type().kind == types::Kind::kEnum && !value->type().enumerators.empty())
-    return push_enum(lua, {&value->type(), value->integer()});
+    return push_enum(lua, {&value->type(), value->integer(), may_be_a_flag(*value)});
   types::Scalar scalar = value->scalar();
   if (value->type().kind == types::Kind::kText) {
     std::string& text = std::get<std::string>(scalar);
@@ -153,6 +156,10 @@ void push_value(lua_State* lua, const std::optional<Value>& value, lua_Integer s
     return push_handle(lua, *value, std::move(*text));
   std::visit(PushScalar{lua}, scalar);
   note_spellings(lua, value->type());
+  note_width(lua, value->type());
+  note_callback(lua, *value);
+  if (lua_type(lua, -1) == LUA_TNUMBER && lua_tonumber(lua, -1) == 0 && may_be_a_flag(*value))
+    note_false_zero(lua, field);
 }
 
 const Part& current_part(lua_State* lua, int argument) {
@@ -276,7 +283,10 @@ int index_part(lua_State* lua) {
   }
   if (const auto large = large_unsigned(lua, 2); large || lua_type(lua, 2) == LUA_TNUMBER) {
     const Part& list = list_argument(lua);
-    push_value(lua, list.as_list().element(large ? *large : luaL_checkinteger(lua, 2)), list.step);
+    const std::optional<Value> element =
+        list.as_list().element(large ? *large : luaL_checkinteger(lua, 2));
+    if (!element) refuse_missing_element(lua, list.as_list(), 2);
+    push_value(lua, element, list.step);
     return 1;
   }
   const Part& part = first_argument(lua);
@@ -296,7 +306,7 @@ int index_part(lua_State* lua) {
       return 1;
     }
   }
-  push_value(lua, field, part.step);
+  push_value(lua, field, part.step, {name, length});
   return 1;
 }
 
@@ -426,6 +436,7 @@ bool equals_plain_value(lua_State* lua) {
   if (lua_isnil(lua, 1) || lua_isnil(lua, 2)) return false;
   if (type_of_handle(lua, 1) != nullptr || type_of_handle(lua, 2) != nullptr)
     return equals_handle(lua);
+  if (are_callback_and_name(lua, 1, 2)) return has_that_name(lua);
   replace_enums_by_numbers(lua);
   refuse_two_sorts(lua);
   if (are_one_in_32_bits(lua, 1, 2)) {
@@ -441,6 +452,7 @@ bool equals_plain_value(lua_State* lua) {
 // A table finds an object by its identity, which is not what an enum, a duration or a reference
 // means.
 int as_key(lua_State* lua) {
+  note_element_use(lua);
   lua_settop(lua, 1);
   lua_pushnil(lua);
   lua_rawsetp(lua, LUA_REGISTRYINDEX, kLastEnumKey);
@@ -627,14 +639,30 @@ int pairs_of_part(lua_State* lua) {
   return 1;
 }
 
-// Given a table and its last key: those from 1 on in order, and then all others.
+// Whether `each` gives the named field whose key and value are on top. Beside a list, such a field
+// says something about the list, as Lua's own `n` does even of an empty one.
+bool is_named_entry(lua_State* lua, int first_element) {
+  const auto is_record = [&](int value) {
+    return lua_istable(lua, value) || luaL_testudata(lua, value, kPartType) != nullptr;
+  };
+  if (lua_isnil(lua, first_element))
+    return text_at(lua, -2) != "n" || lua_isinteger(lua, -1) == 0 || lua_tointeger(lua, -1) != 0;
+  if (!is_record(-1) || !is_record(first_element)) return false;
+  fail(Cause::kInvalid,
+       "this table's field '{}' may or may not be one of its entries; write `ipairs` for its list, "
+       "or `pairs` for all",
+       printable(text_at(lua, -2)));
+}
+
+// Given a table and its last key: those from 1 on in order, and then its other entries.
 int next_entry(lua_State* lua) {
   constexpr int kPairs = lua_upvalueindex(1), kLength = lua_upvalueindex(2),
-                kNextOther = lua_upvalueindex(3);
+                kNextOther = lua_upvalueindex(3), kElement = lua_upvalueindex(4);
   lua_settop(lua, 2);
   if (lua_isnil(lua, kNextOther)) {
     if (next_element(lua) != 0) {
       lua_copy(lua, -2, kLength);
+      lua_copy(lua, -1, kElement);
       return 2;
     }
     lua_settop(lua, 1);
@@ -648,13 +676,10 @@ int next_entry(lua_State* lua) {
     for (const int index : {kNextOther, 1, 2}) lua_pushvalue(lua, index);
     lua_call(lua, 2, 2);
     const lua_Integer key = lua_isinteger(lua, -2) != 0 ? lua_tointeger(lua, -2) : 0;
-    if (lua_type(lua, -2) == LUA_TSTRING && lua_tointeger(lua, kLength) > 0) {
-      fail(Cause::kInvalid,
-           "this table has a list and also the field '{}'; write `ipairs` for the list, or `pairs` "
-           "for both",
-           printable(text_at(lua, -2)));
-    }
-    if (key < 1 || key > lua_tointeger(lua, kLength)) return 2;
+    if (key != 0 && lua_isnil(lua, kElement)) lua_copy(lua, -1, kElement);
+    if (lua_type(lua, -2) == LUA_TSTRING ? is_named_entry(lua, kElement)
+                                         : key < 1 || key > lua_tointeger(lua, kLength))
+      return 2;
     lua_copy(lua, -2, 2);
   }
 }
@@ -666,7 +691,8 @@ int each(lua_State* lua) {
   lua_pushvalue(lua, lua_upvalueindex(1));
   lua_pushinteger(lua, 0);
   lua_pushnil(lua);
-  lua_pushcclosure(lua, guarded<next_entry>, 3);
+  lua_pushnil(lua);
+  lua_pushcclosure(lua, guarded<next_entry>, 4);
   lua_pushvalue(lua, 1);
   lua_pushinteger(lua, 0);
   return 3;
@@ -739,7 +765,7 @@ bool is_true(lua_State* lua, int condition) {
          "this points to a bool that is false; write `== true` for that, or `~= nil` for the "
          "pointer");
   }
-  refuse_zero(lua, condition);
+  refuse_unguarded_zero(lua, condition);
   return lua_toboolean(lua, condition) != 0;
 }
 

@@ -234,6 +234,11 @@ Rebased rebase(Recording& recording, Trial trial, const RebaseOptions& options, 
   if (uses_own_check) trial.check = result.check;
 
   const std::optional<Accepted> accepted = find_world(occasion, renames, result);
+  for (const std::string& line :
+       renames_of_nothing(options.listed_renames, *occasion.recorded.program)) {
+    result.notes.push_back(fmt::format(
+        "the line {} is not used for a mark whose build has none of its names", printable(line)));
+  }
   if (!accepted && result.starts_spoilt && !trial.first_step_is_chosen) {
     Trial longer = trial;
     if (uses_own_check) longer.check.reset();

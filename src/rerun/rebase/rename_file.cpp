@@ -2,8 +2,8 @@
 
 #include <sstream>
 
-#include "base/files.hpp"
 #include "base/text.hpp"
+#include "base/text_file.hpp"
 #include "rerun/rebase/conversion.hpp"
 
 namespace tickrec::rerun {
@@ -66,12 +66,12 @@ std::vector<Rename> in_listed_order(const std::vector<Chain>& chains) {
 }  // namespace
 
 std::vector<Rename> read_rename_file(const std::filesystem::path& path) {
-  std::istringstream lines(read_file(path));
+  std::istringstream lines(read_text_file(path));
   std::vector<Rename> renames;
   size_t number = 1;
   for (std::string line; std::getline(lines, line); ++number) {
     line.resize(std::min(line.find('#'), line.size()));
-    line.resize(line.find_last_not_of(" \t\r") + 1);
+    line.resize(line.find_last_not_of(" \t") + 1);
     if (line.empty()) continue;
     try {
       renames.push_back(Rename::parse(line.substr(line.find_first_not_of(" \t"))));
@@ -93,6 +93,24 @@ std::vector<std::string> renames_between(const std::vector<Rename>& listed,
   std::vector<std::string> texts;
   for (const Rename& rename : in_listed_order(chains_from(recorded, possible)))
     texts.push_back(rename.text());
+  return texts;
+}
+
+std::vector<std::string> renames_of_nothing(const std::vector<Rename>& listed,
+                                            const types::Program& recorded) {
+  const std::vector<Chain> chains = chains_from(recorded, listed);
+  std::vector<std::string> texts;
+  for (auto line = listed.begin(); line != listed.end(); ++line) {
+    bool is_known = std::ranges::any_of(
+        chains, [&](const Chain& chain) { return std::ranges::count(chain, &*line) > 0; });
+    std::string name = line->from;
+    for (const Rename& later : std::ranges::subrange(line, listed.end())) {
+      if (later.type != line->type || later.from != name) continue;
+      name = later.to;
+      is_known |= !name.empty() && has_name(recorded, line->type, name);
+    }
+    if (!is_known) texts.push_back(line->text());
+  }
   return texts;
 }
 

@@ -18,4 +18,8 @@ std::vector<std::string> renames_between(const std::vector<types::Rename>& liste
                                          const types::Program& recorded,
                                          const types::Program& later);
 
+// The lines that the recorded build is neither before nor after, as if they were misspelt.
+std::vector<std::string> renames_of_nothing(const std::vector<types::Rename>& listed,
+                                            const types::Program& recorded);
+
 }  // namespace tickrec::rerun

@@ -51,7 +51,8 @@ bool LuaComparer::is_luas_own(uint64_t payload) {
 
 void LuaComparer::compare(const Part& part) {
   if (part.form == Part::Form::kUpvalue) return compare_sharing(part);
-  if (part.form == Part::Form::kLuaLeftovers) return compare_leftovers();
+  if (part.form == Part::Form::kLuaLeftovers)
+    return compare_leftovers({part.at[kOriginal], part.at[kPatched]});
   if (part.form == Part::Form::kLuaNamesakes)
     return compare_namesakes(
         for_both([&](Side side) { return Value{Sort::kTable, part.at[side]}; }));
@@ -572,7 +573,7 @@ void LuaComparer::note_pair(Both<uint64_t> cells) {
 
 // The check of coverage: each variable that the first walk met is paired by some route, or here.
 // What is left even so is given to unpaired_variables().
-void LuaComparer::compare_leftovers() {
+void LuaComparer::compare_leftovers(Both<uint64_t> threads) {
   Both<std::vector<Loose>> left;
   for (const Side side : kSides) {
     if (walk_.is_first) {
@@ -589,10 +590,48 @@ void LuaComparer::compare_leftovers() {
     }
   }
   pair_variables(left);
+  pair_with_new_globals(left[kOriginal], threads[kPatched]);
+}
+
+// A local that the patch makes global is known by its name, or else as the only one of its sort.
+void LuaComparer::pair_with_new_globals(std::vector<Loose>& locals, uint64_t patched_thread) {
+  if (locals.empty() || (new_globals_.empty() && made_global_.empty())) return;
+  const lua::Reader& reader = readers_[kPatched];
+  std::map<std::string, Value, std::less<>> globals;
+  for (const auto& [key, value] : reader.entries(reader.globals(patched_thread))) {
+    if (key.sort == Sort::kString) globals.emplace(reader.text(key), value);
+  }
+  for (const bool by_name : {true, false}) {
+    for (const Loose& local : locals) {
+      if (!walk_.is_first || made_global_.contains(local.cell) ||
+          (!local.is_assigned && !local.value.is_object()))
+        continue;
+      const auto may_be_it = [&](const auto& global) {
+        return globals.contains(global.second) &&
+               (by_name ? global.second == local.name
+                        : globals.at(global.second).sort == local.value.sort);
+      };
+      if (std::ranges::count_if(new_globals_, may_be_it) != 1) continue;
+      const auto global = std::ranges::find_if(new_globals_, may_be_it);
+      made_global_[local.cell] = global->second;
+      new_globals_.erase(global);
+      paired_cells_[kOriginal].insert(local.cell);
+    }
+  }
+  for (const Loose& local : locals) {
+    const auto name = made_global_.find(local.cell);
+    if (name == made_global_.end()) continue;
+    const Walk::Within within(walk_, PathPart{local.name});
+    const Walk::Within guessed(walk_, "it may be another variable, or have been made global");
+    compare_slot({.cell = local.cell}, {local.value, globals[name->second]});
+  }
 }
 
 std::vector<std::string> LuaComparer::unpaired_variables(Side side) const {
-  std::set<std::string> names = side == kPatched ? new_globals_ : std::set<std::string>();
+  std::set<std::string> names;
+  for (const auto& [path, name] : new_globals_) {
+    if (side == kPatched) names.insert(path);
+  }
   for (const Loose& one : leftovers_[side]) {
     if (!paired_cells_[side].contains(one.cell) && (one.is_assigned || one.value.is_object()))
       names.insert(printable(one.name));
@@ -673,7 +712,8 @@ void LuaComparer::report(const Holder& slot, Both<Value> values) {
   }
   redefined_[slot] = prints;
   walk_.is_redefined(texts);
-  if (is_new && !is_code) new_globals_.insert(printable(walk_.path()));
+  if (const std::string path = printable(walk_.path()); is_new && !is_code)
+    new_globals_[path] = path.substr(path.rfind('.') + 1);
   if (is_new || is_code) return;
   Definition& definition =
       definitions_.emplace_back(Definition{{Finding::Weight::kDiffers, walk_.path(), texts()}});

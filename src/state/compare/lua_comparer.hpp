@@ -72,7 +72,8 @@ class LuaComparer {
   void compare_moved(const Both<std::vector<Loose>>& lone);
   void pair_variables(Both<std::vector<Loose>>& left);
   void note_pair(Both<uint64_t> cells);
-  void compare_leftovers();
+  void compare_leftovers(Both<uint64_t> threads);
+  void pair_with_new_globals(std::vector<Loose>& locals, uint64_t patched_thread);
   scripts::Function code_of(Side side, lua::Value function) const;
   const scripts::Edits& edits();
   bool waits_alike(const lua::Frame& original, const lua::Frame& patched) const;
@@ -103,7 +104,8 @@ class LuaComparer {
   std::set<uint64_t> globals_;
   Both<std::set<uint64_t>> paired_cells_;  // These three are of the start.
   Both<std::vector<Loose>> leftovers_;
-  std::set<std::string> new_globals_;
+  std::map<std::string, std::string> new_globals_;  // Their names, by their paths.
+  std::map<uint64_t, std::string> made_global_;     // Its name now, by a local's cell.
   std::optional<scripts::Edits> edits_;
   std::set<Both<uint64_t>> later_versions_;  // Of edited functions that have been made since.
   std::set<Both<uint64_t>> states_;

@@ -20,6 +20,8 @@ struct Search {
     };
     for (const auto& [original, patched] : builds.renumbered_enums()) {
       if (!may_index(*original, length) || !may_index(*patched, length)) continue;
+      // Its last enumerator counts the others in both builds, or in neither.
+      if (may_index(*original, length + 1) != may_index(*patched, length + 1)) continue;
       for (uint64_t index = 0; index < length; ++index) {
         const uint64_t moved =
             renumber(*original, static_cast<int64_t>(index), *patched).value_or(index);

@@ -114,6 +114,37 @@ void add_pointed_structs(Dwarf_Die scope, TypeReader& reader, std::vector<const 
   });
 }
 
+void add_closures_among_arguments(Dwarf_Die instance, TypeReader& reader,
+                                  std::vector<const Type*>& found, int depth = 0) {
+  constexpr int kDeepestArgument = 8;
+  if (depth == kDeepestArgument) return;
+  for_each_child(instance, [&](Dwarf_Die child) {
+    if (tag_of(child) == DW_TAG_GNU_template_parameter_pack)
+      add_closures_among_arguments(child, reader, found, depth + 1);
+    if (tag_of(child) != DW_TAG_template_type_parameter) return;
+    std::optional<Dwarf_Die> type = plain_type_of(child);
+    if (type && !is_record(tag_of(*type))) type = plain_type_of(*type);  // Of a reference.
+    if (!type || !is_record(tag_of(*type))) return;
+    if (name_of(*type).empty()) found.push_back(&reader.read(*type));
+    if (name_of(*type).find("lambda") != std::string_view::npos)
+      add_closures_among_arguments(*type, reader, found, depth + 1);
+  });
+}
+
+std::vector<const Type*> read_closures_of(Dwarf_Die function, const DebugIndex& index,
+                                          TypeReader& reader) {
+  std::vector<const Type*> found;
+  for (const Dwarf_Die entry : {function, origin_of(function)}) {
+    const auto around = index.lambdas_templates.find(offset_of(entry));
+    if (around == index.lambdas_templates.end()) continue;
+    for (const Dwarf_Die instance : around->second)
+      add_closures_among_arguments(instance, reader, found);
+  }
+  std::set<const Type*> seen;
+  std::erase_if(found, [&](const Type* closure) { return !seen.insert(closure).second; });
+  return found;
+}
+
 }  // namespace
 
 Catalogue::Catalogue(const elf::File& library, uint64_t schema_address, const Type* schema) {
@@ -171,6 +202,8 @@ void Catalogue::read_symbols(const elf::File& library, const DebugIndex& index,
                                     std::string(name_of(entry))};
     } else if (const auto code = index.functions.find(symbol.address);
                code != index.functions.end()) {
+      if (auto closures = read_closures_of(code->second, index, reader); !closures.empty())
+        closures_of_functions_[key_of(symbol)] = std::move(closures);
       const auto callable = index.callables.find(offset_of(origin_of(code->second)));
       if (callable == index.callables.end()) continue;
       const auto& [parameter, is_kept] = callable->second;
@@ -254,6 +287,11 @@ const Type* Catalogue::class_of(const elf::Symbol& vtable) const {
 const Type* Catalogue::class_counted_by(const elf::Symbol& vtable) const {
   const auto found = counted_classes_.find(key_of(vtable));
   return found != counted_classes_.end() ? found->second : nullptr;
+}
+
+std::vector<const Type*> Catalogue::closures_of(const elf::Symbol& function) const {
+  const auto found = closures_of_functions_.find(key_of(function));
+  return found != closures_of_functions_.end() ? found->second : std::vector<const Type*>();
 }
 
 bool Catalogue::is_kept_in_function(const Type& callable) const {

@@ -63,6 +63,9 @@ class Catalogue {
   const std::vector<const Type*>& unnamed_enums() const { return unnamed_enums_; }
   // What lambdas capture, by the plain name of the function that they are written in.
   const TypesByName& closures() const { return closures_; }
+  // Those that are arguments of a function's template, or of one that it lies in. Empty if they are
+  // not known.
+  std::vector<const Type*> closures_of(const elf::Symbol& function) const;
   const NamedNumbers& named_numbers() const { return named_numbers_; }
   // Those that a macro is seen to give __COUNTER__ or __LINE__.
   const std::set<std::string>& numbered_templates() const { return numbered_templates_; }
@@ -90,6 +93,7 @@ class Catalogue {
   TypesByName records_;
   std::vector<const Type*> unnamed_enums_;
   TypesByName closures_;
+  std::map<SymbolKey, std::vector<const Type*>> closures_of_functions_;
   NamedNumbers named_numbers_;
   std::set<std::string> numbered_templates_;
   std::unique_ptr<FrameTables> frames_;

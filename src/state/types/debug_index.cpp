@@ -67,6 +67,10 @@ void DebugIndex::visit(Dwarf_Die entry, const Scope& scope) {
   if (is_record(tag)) return add_record(entry, scope);
   if (tag == DW_TAG_lexical_block) return visit_children(entry, scope);
   if (tag == DW_TAG_inlined_subroutine) return note_automatic(entry, scope.depth);
+  if (tag == DW_TAG_subprogram) {
+    if (auto around = lambdas_templates_of(entry, scope); !around.empty())
+      lambdas_templates[offset_of(entry)] = std::move(around);
+  }
   if (tag == DW_TAG_variable) {
     if (const Dwarf_Addr address = address_of(entry)) {
       variables[address] = {entry, scope.function};
@@ -102,8 +106,14 @@ void DebugIndex::visit(Dwarf_Die entry, const Scope& scope) {
     const std::string name(name_of(entry));
     visit_children(entry,
                    {scope.prefix + name + "::", scope.function.empty() ? name : scope.function,
-                    scope.depth, name.empty()});
+                    scope.depth, name.empty(), lambdas_templates_of(entry, scope)});
   }
+}
+
+std::vector<Dwarf_Die> DebugIndex::lambdas_templates_of(Dwarf_Die entry, const Scope& scope) {
+  std::vector<Dwarf_Die> around = scope.lambdas_templates;
+  if (name_of(entry).find("lambda") != std::string_view::npos) around.push_back(entry);
+  return around;
 }
 
 // An inlined function's variables have their places only in its copies.
@@ -130,7 +140,8 @@ void DebugIndex::add_record(Dwarf_Die record, const Scope& scope) {
     closures.push_back({record, scope.function});
   }
   if (!is_enum)
-    visit_children(record, {is_named ? name + "::" : name, scope.function, scope.depth});
+    visit_children(record, {is_named ? name + "::" : name, scope.function, scope.depth, false,
+                            lambdas_templates_of(record, scope)});
 }
 
 void DebugIndex::add_name(Dwarf_Die record, std::string name) {

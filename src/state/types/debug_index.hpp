@@ -54,6 +54,8 @@ class DebugIndex {
   // The callable that a std::function holds, by the declaration of its invoker or its manager, and
   // a shared_ptr's deleter, by that of any method of its counts.
   std::unordered_map<Dwarf_Off, Callable> callables;
+  // By the offset of a function: the instances of templates for a lambda that it is, or lies in.
+  std::unordered_map<Dwarf_Off, std::vector<Dwarf_Die>> lambdas_templates;
   // The standard library's pairs, and its containers' nodes, by the name of their template.
   std::map<std::string_view, std::vector<Dwarf_Die>> standard_parts;
 
@@ -63,10 +65,12 @@ class DebugIndex {
     std::string function;
     int depth = 0;
     bool is_nameless_function = false;  // Clang leaves the name off one that it always inlines.
+    std::vector<Dwarf_Die> lambdas_templates;
   };
 
   void visit(Dwarf_Die entry, const Scope& scope);
   void visit_children(Dwarf_Die entry, Scope scope);
+  static std::vector<Dwarf_Die> lambdas_templates_of(Dwarf_Die entry, const Scope& scope);
   void note_automatic(Dwarf_Die entry, int depth = 0);
   void add_record(Dwarf_Die record, const Scope& scope);
   void add_name(Dwarf_Die record, std::string name);

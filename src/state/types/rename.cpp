@@ -1,5 +1,8 @@
 #include "state/types/rename.hpp"
 
+#include <set>
+#include <utility>
+
 #include "base/error.hpp"
 #include "base/text.hpp"
 
@@ -7,12 +10,33 @@ namespace tickrec::types {
 namespace {
 
 std::string without_outer_spaces(std::string_view text) {
-  text.remove_prefix(std::min(text.find_first_not_of(' '), text.size()));
-  return std::string(text.substr(0, text.find_last_not_of(' ') + 1));
+  text.remove_prefix(std::min(text.find_first_not_of(" \t"), text.size()));
+  return std::string(text.substr(0, text.find_last_not_of(" \t") + 1));
+}
+
+// g++ writes `Meter<unsigned long, 2>` as `Meter<long unsigned int, 2>`.
+std::string in_one_spelling(std::string_view name) {
+  std::string spelt;
+  std::multiset<std::string_view> words;
+  for (size_t first = 0; first <= name.size();) {
+    const size_t end = std::min(name.find_first_of(" <>,*&:()", first), name.size());
+    words.insert(name.substr(first, end - first));
+    first = end + 1;
+    if (name.substr(end).starts_with(' ')) continue;
+    if (words.contains("long") || words.contains("short") || words.contains("unsigned"))
+      words.erase("int");
+    for (const std::string_view word : std::exchange(words, {})) spelt += word;
+    spelt += name.substr(end, 1);
+  }
+  return spelt;
 }
 
 bool is_meant(const std::string& typed, const std::string& name) {
-  return name == typed || name.ends_with("::" + typed);
+  const auto is_end_of = [](const std::string& end, const std::string& whole) {
+    return whole == end || whole.ends_with("::" + end);
+  };
+  return typed.ends_with('>') ? is_end_of(in_one_spelling(typed), in_one_spelling(name))
+                              : is_end_of(typed, name);
 }
 
 const std::string& declarer_of(const Field& field, const Type& owner) {
@@ -30,7 +54,8 @@ Rename Rename::parse(std::string_view text) {
               without_outer_spaces(text.substr(equals + 1))};
     if (rename.to.starts_with(rename.type + "::")) rename.to.erase(0, rename.type.size() + 2);
   }
-  if (rename.type.empty() || rename.from.empty())
+  if (rename.type.empty() || rename.from.empty() ||
+      (rename.from + rename.to).find_first_of(" \t\r\n=") != std::string::npos)
     fail(Cause::kInvalid, "'{}' is not like Enemy::hp=health", printable(text));
   return rename;
 }

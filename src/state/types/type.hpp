@@ -107,6 +107,7 @@ struct Type {
   bool is_polymorphic = false;     // It starts with a pointer to a vtable.
   bool is_partial = false;         // Its padding may be members that its description leaves out.
   bool has_destructor = false;     // Of the game's own.
+  bool is_scoped = false;          // An enum class.
   bool is_reference = false;
   bool points_to_const = false;
   bool points_to_array = false;  // A smart pointer that is declared so.

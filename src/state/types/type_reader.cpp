@@ -258,6 +258,7 @@ void TypeReader::fill_enum(Type& type, Dwarf_Die entry) {
   if (type.element == nullptr || !type.element->is_number() || type.element->size != type.size)
     return;
   type.kind = Kind::kEnum;
+  type.is_scoped = has(entry, DW_AT_enum_class);
   type.alignment = type.size;
   for (const Dwarf_Die enumerator : children_of(entry, DW_TAG_enumerator))
     type.enumerators.emplace_back(name_of(enumerator), number_of(enumerator, DW_AT_const_value));

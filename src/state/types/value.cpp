@@ -99,6 +99,7 @@ bool Value::look_inside() {
   std::optional<Run> held;
   if (type.kind == Kind::kOptional) {
     if (elements_of(world, type, address_).count > 0) held = {type.element, address_};
+    is_in_optional_ = true;
   } else if (type.kind == Kind::kVariant) {
     if (const Field* alternative = alternative_of(world, type, address_)) {
       held = {alternative->type, address_};
@@ -283,6 +284,8 @@ bool Value::may_lead_to_more() const {
          (*reach > 1 && !shared_->places().is_a_member(pointer_at(shared_->world, *type_, address_),
                                                        *type_->element));
 }
+
+const WorldView& Value::world_view() const { return world(); }
 
 bool Value::leads_first() const { return shared_->places().is_first_route(address_); }
 

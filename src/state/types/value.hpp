@@ -38,6 +38,8 @@ class Value {
   uint64_t address() const { return lua_ ? lua_->bits : address_; }
   // Whether it is what a variant holds.
   bool is_alternative() const { return alternatives_ != 0; }
+  bool is_in_optional() const { return is_in_optional_; }
+  const WorldView& world_view() const;
 
   // The kind of the smart pointer that it is the target of and stands for, or else kOpaque.
   Kind holder() const { return holder_; }
@@ -131,6 +133,7 @@ class Value {
   uint64_t lua_thread_ = 0;  // If it stands for that.
   std::optional<bool> bit_;  // Of a vector<bool>.
   bool is_root_ = false;
+  bool is_in_optional_ = false;
   bool is_target_ = false;  // Of a pointer, so that the rest of its block may be its own.
   Kind holder_ = Kind::kOpaque;
   uint64_t spare_elements_ = 0;

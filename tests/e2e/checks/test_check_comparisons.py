@@ -55,16 +55,16 @@ def find(shop, request):
 @pytest.mark.parametrize("condition", [
     'w.goal.name ~= "Chase2" and tostring(w.goal) ~= "Chased" and w.aim.name ~= "Phase"',
     'w.goal.name == "IDLE" or w.goal == "Idle" or w.goal.name == "CHASE" or w.goal == "Chase"',
-    'w.goal ~= nil and w.plain ~= "idle"', 'not rawequal(w.goal, "chase")'])
+    'w.goal and w.plain ~= "idle"', 'not rawequal(w.goal, "chase")'])
 def test_a_text_that_an_enum_lacks_may_be_meant(find, condition):
     assert find(f"({condition}) and w.hp == 1", CHECK_FAILED)["step"] == 70
 
 
 @pytest.mark.parametrize("condition", [
     'w.goal >= w.goal and w.name < "bo" and "10" < "9" and 1.5 > 1', "1 << 2 > 8 >> 2",
-    'w.goal ~= nil and w.plain > "Chase"',
+    'w.goal and w.plain > "Chase"',
     "w.hp * w.hp < w.hp + w.hp and -w.hp < w.hp and #w.name > w.hp",
-    'w.goal ~= nil and "Idle" > ("Chased"):sub(1, 5)',
+    'w.goal and "Idle" > ("Chased"):sub(1, 5)',
     "1 | 2 < 4 | 1 and w.id >= 1 and 1 <= w.owner", "0xffffffffffffffff | 1 > w.hp and -w.hp < 0",
     "1 < (2 > 1 and 3 or 0) == (2 >= 2)", "true == (1 < 2) and w.health <= w.hp",
     "(function() local a <const>, b < close > = 1 return a<2 end)()",
@@ -124,7 +124,7 @@ def test_a_wrapped_value_compares_as_what_it_holds(find, condition):
     "w.door and w.door == w.blob and w.name:upper() == 'ANA' and not string.absent",
     "w.goal ~= 7 and w.slot ~= 6 and not rawequal(w.name, 1) and not rawequal(w.unit, false)",
     'w.goal.name ~= "none" and w.name ~= "Player::ana"',
-    "w.goal ~= nil and w.scoped ~= w.plain and w.buffer == 'a' and w.raw ~= w.blob",
+    "w.goal and w.scoped ~= w.plain and w.buffer == 'a' and w.raw ~= w.blob",
     "w.link == w.blob and w.link ~= w.handle",
     "w.held ~= w.other and not ({[w.held] = 1})[w.other]"])
 def test_what_is_unequal_in_any_reading_is_no_error(find, condition):

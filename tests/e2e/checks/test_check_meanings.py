@@ -44,8 +44,8 @@ def find(tmp_path_factory):
 
 @pytest.mark.parametrize("condition", [
     "w.power", "w.ready", "w.is_free", "w.lamp == true", 'w.tool == "None" and w.goal == "Idle"',
-    'w.anim == "Idle"', 'w.goal ~= nil and rawequal(w.anim, "Idle")', 'w.map[1]:byte(2) ~= 35',
-    'w.goal ~= nil and w.anim == "Idle"', 'w.goal ~= nil and w.label == "Idle"',
+    'w.anim == "Idle"', 'w.goal and rawequal(w.anim, "Idle")', 'w.map[1]:byte(2) ~= 35',
+    'w.goal and w.anim == "Idle"', 'w.goal and w.label == "Idle"',
     "w.stunned <= w.longest", "w.stunned ~= w.fuse", "w.timer > w.stunned", "w.stunned + 1 < 2"])
 def test_it_fails_when_the_game_would_find_it_false(find, condition):
     assert find(condition, CHECK_FAILED)["step"] == 70

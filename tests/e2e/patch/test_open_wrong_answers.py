@@ -1,7 +1,7 @@
 """Each asserts the right answer where the README's known issues say that there is another."""
 import pytest
 
-from harness import DIFFERS, OK
+from harness import DIFFERS
 from workshop import Workshop, edited, world
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
@@ -26,9 +26,3 @@ def test_a_patch_that_relies_on_its_own_past_is_not_said_to_crash(shop):
         game, edited(game, "/* spawn */", "weapon = new int(1);", " && weapon", ""))
     report = shop.json("rerun", shop.play(original, 37_000), "--build", patch, code=None)
     assert report["verdict"] == "differs"
-
-
-def test_an_optional_that_holds_0_is_there(shop):
-    game = world("std::optional<int> carrier;", "carrier = 0;", headers=["optional"])
-    shop.tickrec("rerun", shop.play(shop.build(game), 10), "--from", 1,
-                 *shop.check("if w.carrier then expect(true) end"), code=OK)

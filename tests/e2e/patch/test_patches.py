@@ -23,8 +23,7 @@ def rerun(tmp_path_factory):
 @pytest.mark.parametrize("patch", [
     "sentry_original", "sentry_last_state", "sentry_before_count", "sentry_new_text",
     "sentry_new_table", "tailor_renamed", "tailor_appended",
-    pytest.param("tailor_passing_captures", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="a known issue: it plays from step 0")),
+    "tailor_passing_captures",
     "tinkerer_original", "tinkerer_new_parameter", "tinkerer_made_static",
     "tinkerer_swapped_statics"])
 def test_a_harmless_patch_that_suits_the_world_is_grafted_and_identical(rerun, patch):

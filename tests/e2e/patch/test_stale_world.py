@@ -88,3 +88,20 @@ def test_an_array_that_an_enum_may_index_is_not_rebased_as_it_is(shop):
         assert shop.json("inspect", moved, "left")["value"] == 50
     else:
         assert "by which ammo may be indexed" in done.stdout
+
+
+@pytest.mark.parametrize("text", [
+    "\ufeffMeter::hp=life\n", "Meter::hp\t= life\n", "# Oldest first\rMeter::hp=life\r",
+    "Meter<unsigned long>::hp=life"], ids=["mark", "tab", "cr", "template"])
+def test_a_file_of_renames_means_the_same_however_it_was_saved(shop, text):
+    meter = ("template <class T> struct Meter { T hp = 900, mp = 0; }; Meter<unsigned long> m;"
+             if "<" in text else "struct Meter { int hp = 900, mp = 0; } m;")
+    game = world("int wind = 0;", "--m.hp, wind += 1;", meter)
+    old, new = shop.build_all(game, edited(game, "hp = 900, mp = 0", "mp = 0, a = 0, life = 900",
+                                           "m.hp", "m.life", "+= 1", "+= 2"))
+    renames, moved = shop.folder / "renames.txt", shop.folder / "moved.tickrec"
+    renames.write_bytes(f"{text}\nWorld::wnid=gust\nWorld::air=wind".encode())
+    said = shop.tickrec("rebase", shop.play(old, 100, lead=50), "--build", new, "-o", moved,
+                        "--renames", renames, *shop.check("expect(step.number < 90)")).stdout
+    assert shop.json("inspect", moved, "m.life", "--step", 100)["value"] == 800
+    assert "wnid=gust is not used" in said and said.count("is not used") == 1

@@ -22,6 +22,10 @@ TIMERS = """hp, ammo, due = 0, 0, {}
       after(n + 20, function() hp = hp + 1 end)
       after(n + 30, function() ammo = ammo + 2 end)
     end"""
+LISTED = """local hp, ammo = 0, 0
+    function on_step(n)
+      if n == 70 then due = {function() hp = hp + 1 end, function() ammo = ammo + 2 end} end
+    end"""
 CAPS = ("hp + 1", "math.min(hp + 1, 9)", "ammo + 2", "math.min(ammo + 2, 9)")
 
 
@@ -51,8 +55,20 @@ def test_a_scripts_other_state_is_not_equivalent(shop, script, edits):
     assert verdict_on(shop, script, *edits) in ("differs", "inconclusive")
 
 
-def test_two_edited_callbacks_are_no_difference(shop):
-    assert verdict_on(shop, TIMERS, *CAPS) in ("equivalent", "inconclusive")
+@pytest.mark.parametrize("name", ["names", "NAMES"])
+def test_a_local_that_is_made_global_is_still_compared(shop, name):
+    script = """local names = {"a"}
+        function on_step(n) if n == 80 then names[1] = "b" end end"""
+    tidy = ("local names", "names", "names", name)
+    assert verdict_on(shop, script, *tidy) == "equivalent"
+    assert verdict_on(shop, script, *tidy, '"b"', '"c"') in ("differs", "inconclusive")
+
+
+@pytest.mark.parametrize("script, edits", [
+    (TIMERS, CAPS), (LISTED, CAPS), (LISTED, ("hp + 1", "1 + hp", "ammo + 2", "2 + ammo"))],
+    ids=["timers", "listed", "listed_and_turned"])
+def test_two_edited_callbacks_are_no_difference(shop, script, edits):
+    assert verdict_on(shop, script, *edits) in ("equivalent", "inconclusive")
 
 
 @pytest.mark.parametrize("old, new", [("g_safe = 1", "(void)0"), ("(void)0", "g_safe = 1")])
