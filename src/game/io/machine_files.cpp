@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/file.h>
 #include <sys/random.h>
 #include <sys/stat.h>
@@ -94,8 +95,10 @@ MachineFiles::Result MachineFiles::open(const char* path, const Handle& file,
     opened_.at(file.slot) = {};
     return {EBUSY};
   }
-  const auto fd = static_cast<int>(
-      TEMP_FAILURE_RETRY(::open(place.c_str(), file.flags | O_CLOEXEC, permissions)));
+  // A pipe's reader waits for its writer in read_device(), where it can look first.
+  const int flags =
+      file.flags | O_CLOEXEC | ((file.flags & O_ACCMODE) == O_RDONLY ? O_NONBLOCK : 0);
+  const auto fd = static_cast<int>(TEMP_FAILURE_RETRY(::open(place.c_str(), flags, permissions)));
   Result result = outcome(fd);
   opened_.at(file.slot) = {path, file.flags, Fd(fd), ++opened_count_};
   if (fd >= 0) move_readers(before, place);
@@ -334,6 +337,10 @@ MachineFiles::Result MachineFiles::read_device(const char* path, const Handle* f
                                                uint64_t size) {
   if (file == nullptr) return take(size, [&](char* to) { return getrandom(to, size, 0); });
   const int fd = descriptor(path, *file);
+  pollfd input{fd, POLLIN};
+  const bool waits = size > 0 && (file->flags & O_NONBLOCK) == 0 && fd >= 0;
+  TEMP_FAILURE_RETRY(poll(&input, 1, waits ? -1 : 0));
+  if (size == 0) return {input.revents == 0 ? EAGAIN : input.revents == POLLHUP ? EPIPE : 0};
   return take(size, [&](char* to) { return ::read(fd, to, size); });
 }
 

@@ -36,7 +36,9 @@ enum class Request : uint32_t {
   kStatus,  // Fills in a FileStatus. `number` is 1 if a link is not to be followed, or as below.
   kAccess,  // `number` is as for access().
   kRead,    // From the offset `number`. It gives a count, which may be short before the end.
-  kReadDevice,  // The next bytes of what has no offsets, or with no file, random ones.
+  // The next bytes of what has no offsets, or with no file, random ones. A size of 0 only looks:
+  // -EAGAIN if there are none yet, and -EPIPE if a pipe's writers have gone.
+  kReadDevice,
   kList,        // As kRead, of a folder's entries: each a d_type, a name and a zero.
   kWrite,       // At the offset `number`.
   kMakeFolder,  // `number` has the permissions.

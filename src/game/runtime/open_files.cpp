@@ -72,9 +72,10 @@ int64_t open_on_disk(OpenFile& file, unsigned permissions) {
   status.mode = S_IFREG;
   if (file.can_read() && (file.handle.flags & O_CREAT) == 0)
     ask_about(Request::kStatus, file, 0, &status, sizeof status);
-  file.kind = S_ISREG(status.mode)   ? Kind::kFile
-              : S_ISDIR(status.mode) ? Kind::kFolder
-                                     : Kind::kDevice;
+  file.kind = S_ISREG(status.mode)    ? Kind::kFile
+              : S_ISDIR(status.mode)  ? Kind::kFolder
+              : S_ISFIFO(status.mode) ? Kind::kPipe
+                                      : Kind::kDevice;
   return 0;
 }
 
@@ -172,9 +173,9 @@ int64_t read_some(OpenFile& file, void* to, uint64_t size, Extent extent) {
   if (file.kind == Kind::kFolder) return -EISDIR;
   if (size == 0) return 0;
   if (file.is_at_end) seek_file(file, 0, SEEK_CUR);
-  const Request request = file.kind == Kind::kDevice ? Request::kReadDevice
-                          : extent == Extent::kLine  ? Request::kReadLine
-                                                     : Request::kRead;
+  const Request request = file.has_no_offsets()     ? Request::kReadDevice
+                          : extent == Extent::kLine ? Request::kReadLine
+                                                    : Request::kRead;
   const int64_t count = file.kind == Kind::kAsset ? read_asset(file, to, size)
                                                   : ask_about(request, file, file.offset, to, size);
   if (count > 0) move_to(file, file.offset + count);
@@ -188,7 +189,7 @@ int64_t read_file(OpenFile& file, void* to, uint64_t size) {
     if (count < 0 && done == 0) return count;
     if (count <= 0) break;
     done += count;
-  } while (done < size && file.kind != Kind::kDevice);
+  } while (done < size && !file.has_no_offsets());
   return static_cast<int64_t>(done);
 }
 
@@ -234,7 +235,7 @@ void find_folder_again(OpenFile& folder) {
 }
 
 int64_t seek_file(OpenFile& file, int64_t offset, int whence) {
-  if (file.kind == Kind::kDevice || !process.may_change_world) return -ESPIPE;
+  if (file.has_no_offsets() || !process.may_change_world) return -ESPIPE;
   // A log's stream is at the file's end. So is that of an engine which may have opened it again.
   const bool is_log = (file.handle.flags & O_APPEND) != 0 && !file.can_read() &&
                       ((file.has_stream && !file.was_put_back) || owns_its_memory());

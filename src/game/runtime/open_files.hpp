@@ -14,7 +14,7 @@ namespace tickrec::ingame {
 
 struct OpenFile {
   static constexpr size_t kPathBytes = 472;  // So that it takes 512.
-  enum class Kind : uint8_t { kClosed, kFile, kDevice, kFolder, kAsset };
+  enum class Kind : uint8_t { kClosed, kFile, kDevice, kFolder, kAsset, kPipe };
 
   FileHandle handle;
   int64_t offset;
@@ -40,6 +40,7 @@ struct OpenFile {
   char path[kPathBytes];
 
   bool is_open() const { return kind != Kind::kClosed; }
+  bool has_no_offsets() const { return kind == Kind::kDevice || kind == Kind::kPipe; }
   bool can_read() const;
   bool can_write() const;
   int descriptor() const;

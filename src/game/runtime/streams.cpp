@@ -171,7 +171,7 @@ void attach(int slot) {
   if (stream == nullptr) fail_call("the machine has no memory for a stream");
   _IO_un_link(stream);  // From the list of all streams, which any thread's fflush(NULL) writes out.
   // What was read ahead from a device could not be given back.
-  const bool is_direct = file.kind == OpenFile::Kind::kDevice || file.has_no_buffer;
+  const bool is_direct = file.has_no_offsets() || file.has_no_buffer;
   const int buffering = is_direct ? _IONBF : file.has_line_buffer ? _IOLBF : _IOFBF;
   __real_setvbuf(stream, is_direct ? nullptr : buffers[slot], buffering, sizeof buffers[slot]);
   push_back_again(file, stream);

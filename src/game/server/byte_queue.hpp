@@ -15,7 +15,7 @@ class ByteQueue {
 
   // As Description::read().
   int64_t read(const Transfer& transfer) {
-    if (size() == 0) return has_ended || transfer.left() == 0 ? 0 : -EAGAIN;
+    if (size() == 0) return has_ended ? 0 : -EAGAIN;
     const size_t count = transfer.fill(view());
     if ((transfer.flags & MSG_PEEK) == 0) start_ += count;
     if (start_ >= size()) bytes_.substr(std::exchange(start_, 0)).swap(bytes_);

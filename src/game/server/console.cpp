@@ -16,6 +16,7 @@ class ConsoleInput final : public Description {
   int64_t write(Transfer& /*transfer*/) override { return -EBADF; }
 
   int64_t read(Transfer& transfer) override {
+    if (transfer.left() == 0) return 0;
     const int64_t count = bytes_.read(transfer);
     bytes_.pace_host(0);
     return count;

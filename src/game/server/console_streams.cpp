@@ -1,12 +1,14 @@
-// getc(), fgets() and their kin, on stdin. std::cin and getline() end in these too. libc's own
-// would have to wait among its frames, where no thread can be parked.
+// getc(), fgets() and their kin, on stdin and on named pipes. std::cin and getline() end in these
+// too. libc's own would have to wait among its frames, where no thread can be parked.
 #include <unistd.h>
 
+#include <array>
 #include <cstdio>
 #include <utility>
 
 #include "game/runtime/process.hpp"
 #include "game/server/console.hpp"
+#include "game/server/named_pipes.hpp"
 
 REAL(getc);
 REAL(ungetc);
@@ -21,12 +23,32 @@ namespace {
 
 int pushed_back_letter = EOF;
 bool has_met_console_end = false;
+std::array<bool, FileHandle::kCount> pipes_with_letter;
+
+bool& has_letter_pushed_back(FILE* pipe) {
+  return pipes_with_letter.at(named_pipe_of(fileno(pipe))->handle.slot);
+}
 
 bool is_console(FILE* stream) {
   return stream == stdin && is_in_thread() && fileno(stream) == STDIN_FILENO;
 }
 
-int take_letter() {
+bool is_named_pipe(FILE* stream) {
+  const int error = errno;
+  const bool is_one = named_pipe_of(fileno(stream)) != nullptr;
+  return errno = error, is_one;
+}
+
+bool may_wait(FILE* stream) { return is_console(stream) || is_named_pipe(stream); }
+
+// Such a stream has no buffer, but for a letter that was pushed back.
+int take_letter_of_pipe(FILE* stream) {
+  const bool has_letter = std::exchange(has_letter_pushed_back(stream), false);
+  return has_letter || await_named_pipe(fileno(stream)) ? __real_getc(stream) : EOF;
+}
+
+int take_letter(FILE* stream) {
+  if (!is_console(stream)) return take_letter_of_pipe(stream);
   if (pushed_back_letter != EOF) return std::exchange(pushed_back_letter, EOF);
   unsigned char letter = 0;
   const int64_t count = read_letter_of_line(letter);
@@ -36,10 +58,10 @@ int take_letter() {
 }
 
 // It stops after `last`.
-size_t take_letters(char* to, size_t room, int last) {
+size_t take_letters(FILE* stream, char* to, size_t room, int last) {
   size_t count = 0;
   for (int letter = 0; count < room && (count == 0 || letter != last); ++count) {
-    letter = take_letter();
+    letter = take_letter(stream);
     if (letter == EOF) break;
     to[count] = static_cast<char>(letter);
   }
@@ -50,7 +72,9 @@ size_t take_letters(char* to, size_t room, int last) {
 
 extern "C" {
 
-int __wrap_getc(FILE* stream) { return is_console(stream) ? take_letter() : __real_getc(stream); }
+int __wrap_getc(FILE* stream) {
+  return may_wait(stream) ? take_letter(stream) : __real_getc(stream);
+}
 int __wrap_getchar() { return __wrap_getc(stdin); }
 ALIAS(fgetc, getc);
 ALIAS(getc_unlocked, getc);
@@ -58,10 +82,11 @@ ALIAS(fgetc_unlocked, getc);
 
 // Behind the inline getc_unlocked().
 int __wrap___uflow(FILE* stream) {
-  return is_console(stream) ? take_letter() : __real___uflow(stream);
+  return may_wait(stream) ? take_letter(stream) : __real___uflow(stream);
 }
 
 int __wrap_ungetc(int letter, FILE* stream) {
+  if (letter != EOF && is_named_pipe(stream)) has_letter_pushed_back(stream) = true;
   if (!is_console(stream)) return __real_ungetc(letter, stream);
   if (letter == EOF || pushed_back_letter != EOF) return EOF;
   has_met_console_end = false;
@@ -78,8 +103,8 @@ void __wrap_clearerr(FILE* stream) {
 }
 
 char* __wrap_fgets(char* to, int room, FILE* stream) {
-  if (!is_console(stream) || room < 2) return __runtime_fgets(to, room, stream);
-  const size_t count = take_letters(to, room - 1, '\n');
+  if (!may_wait(stream) || room < 2) return __runtime_fgets(to, room, stream);
+  const size_t count = take_letters(stream, to, room - 1, '\n');
   if (count == 0) return nullptr;
   to[count] = '\0';
   return to;
@@ -88,14 +113,14 @@ ALIAS(fgets_unlocked, fgets);
 
 char* __runtime___fgets_chk(char* to, size_t known, int room, FILE* stream);
 char* __wrap___fgets_chk(char* to, size_t known, int room, FILE* stream) {
-  if (!is_console(stream) || std::cmp_greater(room, known))
+  if (!may_wait(stream) || std::cmp_greater(room, known))
     return __runtime___fgets_chk(to, known, room, stream);
   return __wrap_fgets(to, room, stream);
 }
 
 size_t __wrap_fread(void* to, size_t size, size_t count, FILE* stream) {
-  if (!is_console(stream) || size == 0) return __runtime_fread(to, size, count, stream);
-  return take_letters(static_cast<char*>(to), size * count, EOF) / size;
+  if (!may_wait(stream) || size == 0) return __runtime_fread(to, size, count, stream);
+  return take_letters(stream, static_cast<char*>(to), size * count, EOF) / size;
 }
 
 }  // extern "C"

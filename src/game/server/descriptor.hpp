@@ -2,6 +2,7 @@
 // with all that they hold. Functions that can fail give a negative errno.
 #pragma once
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/uio.h>
 
@@ -45,6 +46,7 @@ class Description {
   virtual int64_t read(Transfer& /*transfer*/) { return -EINVAL; }
   virtual int64_t write(Transfer& /*transfer*/) { return -EINVAL; }
   virtual int64_t unread_bytes() const { return -ENOTTY; }
+  virtual int access_mode() const { return O_RDWR; }
   // Whether a transfer can be finished by another try.
   virtual bool is_stream() const { return false; }
 

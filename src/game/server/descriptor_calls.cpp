@@ -10,6 +10,7 @@
 
 #include "game/runtime/open_files.hpp"
 #include "game/server/file_locks.hpp"
+#include "game/server/named_pipes.hpp"
 #include "game/server/socket.hpp"
 
 RUNTIME(read);
@@ -41,7 +42,7 @@ int control(const SharedDescription& description, int descriptor, int command, i
       closes_on_exec(descriptor) = (argument & FD_CLOEXEC) != 0;
       return 0;
     case F_GETFL:
-      return O_RDWR | (description->is_blocking ? 0 : O_NONBLOCK);
+      return description->access_mode() | (description->is_blocking ? 0 : O_NONBLOCK);
     case F_SETFL:
       if ((argument & O_ASYNC) != 0) return refuse("O_ASYNC", EINVAL);
       description->is_blocking = (argument & O_NONBLOCK) == 0;
@@ -79,14 +80,17 @@ extern "C" {
 
 ssize_t __wrap_readv(int descriptor, const iovec* parts, int count) {
   const SharedDescription description = description_of(descriptor);
-  if (!description) return __runtime_readv(descriptor, parts, count);
+  if (!description)
+    return await_named_pipe(descriptor) ? __runtime_readv(descriptor, parts, count) : -1;
   if (count < 0) return or_errno(-EINVAL);
   Transfer transfer{{parts, parts + count}};
-  return transfer.left() == 0 ? 0 : or_errno(read_from(*description, transfer));
+  const bool is_socket = dynamic_cast<Socket*>(description.get()) != nullptr;
+  return is_socket && transfer.left() == 0 ? 0 : or_errno(read_from(*description, transfer));
 }
 
 ssize_t __wrap_read(int descriptor, void* to, size_t room) {
-  if (!description_of(descriptor)) return __runtime_read(descriptor, to, room);
+  if (!description_of(descriptor))
+    return await_named_pipe(descriptor) ? __runtime_read(descriptor, to, room) : -1;
   const iovec part{to, room};
   return __wrap_readv(descriptor, &part, 1);
 }

@@ -5,8 +5,10 @@
 #include <dlfcn.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <map>
+#include <ranges>
 #include <span>
 #include <string>
 #include <utility>
@@ -26,8 +28,11 @@ struct ModuleExport {
 struct Module {
   using Call = void (*)();
 
-  const char* file_name;  // With as many of its folders as tell it from the others.
-  const ModuleExport* exports;
+  const char* file_name;        // With as many of its folders as tell it from the others.
+  const ModuleExport* exports;  // Null for a library that only a module needs.
+  // The rows that are loaded with it, as their constructors run, and then its own and -1.
+  const int* needs;
+  // The rest is null if it is loaded already: with the program, or by another name.
   const Call* calls;   // Two lists: its constructors, and its destructors.
   const void* handle;  // What it gives to __cxa_atexit().
   char *data_begin, *data_end, *zeros_begin, *zeros_end;
@@ -53,6 +58,8 @@ struct ModuleUse {
   int opens = 0;
   bool is_global = false;
   bool is_kept = false;  // It is closed, but still loaded for the sake of its thread-locals.
+
+  bool is_loaded() const { return opens > 0 || is_kept; }
 };
 
 Lasting<std::map<const Module*, ModuleUse>> module_uses;
@@ -84,6 +91,7 @@ void destroy(const Module::Call* calls) {
 
 const Module* module_ending(const std::string& path) {
   for (const Module* module = tickrec_modules; module->file_name != nullptr; ++module) {
+    if (module->exports == nullptr) continue;
     if (("/" + path).ends_with(std::string("/") + module->file_name)) return module;
   }
   return nullptr;
@@ -106,11 +114,20 @@ ModuleUse* use_of(const void* handle) {
 
 void* export_of(const Module& module, std::string_view name) {
   const ModuleExport* next = module.exports;
+  if (next == nullptr) return nullptr;
   while (next->name != nullptr && next->name != name) ++next;
   return next->address;
 }
 
+auto loaded_with(const Module& module) {
+  const int* end = module.needs;
+  while (*end >= 0) ++end;
+  return std::span(module.needs, end) |
+         std::views::transform([](int row) { return &tickrec_modules[row]; });
+}
+
 void start(const Module& module) {
+  if (module.calls == nullptr) return;
   const size_t data_bytes = module.data_end - module.data_begin;
   if (!std::exchange(*module.first_data, true)) {
     std::memcpy(module.first_data + 1, module.data_begin, data_bytes);
@@ -122,10 +139,35 @@ void start(const Module& module) {
   construct(module.calls);
 }
 
+// By an open that is never closed.
+void keep_for_ever(const Module& module) {
+  for (const Module* part : loaded_with(module)) ++(*module_uses)[part].opens;
+}
+
+bool has_loaded_user(const Module* module) {
+  return std::ranges::any_of(*module_uses, [=](const auto& other) {
+    return other.first != module && other.second.is_loaded() &&
+           std::ranges::count(loaded_with(*other.first), module) > 0;
+  });
+}
+
+void unload(const Module& module) {
+  (*module_uses)[&module] = {};
+  if (module.calls == nullptr) return;
+  destroy(module.calls);
+  run_exit_handlers(module.handle);
+}
+
+// Each goes before those that it needs, unless they need each other.
 void destroy_program_and_modules(const void* /*unused*/) {
   destroy(tickrec_programs_calls);
-  for (const auto& [module, use] : *module_uses) {
-    if (use.opens > 0 || use.is_kept) destroy(module->calls);
+  for (;;) {
+    const Module* next = nullptr;
+    for (const auto& [module, use] : *module_uses | std::views::reverse) {
+      if (use.is_loaded() && (next == nullptr || !has_loaded_user(module))) next = module;
+    }
+    if (next == nullptr) return;
+    unload(*next);
   }
 }
 
@@ -159,24 +201,35 @@ const void* __wrap_dlopen(const char* path, int flags) {
     return fail_with(std::string(path) + ": not among the modules that tickrec has linked in");
   }
   ModuleUse& use = (*module_uses)[module];
-  if (use.opens == 0 && (flags & RTLD_NOLOAD) != 0) return nullptr;
-  use.is_global = (use.is_global && use.opens > 0) || (flags & RTLD_GLOBAL) != 0;
-  const bool is_lasting = module->is_lasting != 0 || (flags & RTLD_NODELETE) != 0;
-  const bool was_open = std::exchange(use.opens, use.opens + (is_lasting ? 2 : 1)) > 0;
-  if (!was_open && !std::exchange(use.is_kept, false)) start(*module);
+  const bool is_with_program = module->calls == nullptr && module->needs[1] < 0;
+  if (!use.is_loaded() && !is_with_program && (flags & RTLD_NOLOAD) != 0) return nullptr;
+  use.is_global = use.is_global || (flags & RTLD_GLOBAL) != 0;
+  for (const Module* part : loaded_with(*module)) {
+    ModuleUse& its_use = (*module_uses)[part];
+    const bool was_loaded = its_use.is_loaded();
+    ++its_use.opens;
+    its_use.is_kept = false;
+    if (!was_loaded) start(*part);
+  }
+  for (const Module* part : loaded_with(*module)) {
+    if (part->is_lasting != 0) keep_for_ever(*part);
+  }
+  if ((flags & RTLD_NODELETE) != 0) keep_for_ever(*module);
   return module;
 }
 
 int __wrap_dlclose(const void* handle) {
   if (handle == &whole_program) return 0;
-  ModuleUse* const use = use_of(handle);
-  if (use == nullptr) return fail_with("shared object not open"), -1;
-  if (--use->opens > 0) return 0;
-  const Module& module = *static_cast<const Module*>(handle);
-  use->is_kept = has_thread_locals_to_destroy(module.handle);
-  if (use->is_kept) return 0;
-  destroy(module.calls);
-  run_exit_handlers(module.handle);
+  if (use_of(handle) == nullptr) return fail_with("shared object not open"), -1;
+  const auto parts = loaded_with(*static_cast<const Module*>(handle));
+  for (const Module* part : parts) --(*module_uses)[part].opens;
+  for (const Module* part : parts | std::views::reverse) {
+    ModuleUse& use = (*module_uses)[part];
+    if (use.opens > 0) continue;
+    use.is_kept = (part->calls != nullptr && has_thread_locals_to_destroy(part->handle)) ||
+                  has_loaded_user(part);
+    if (!use.is_kept) unload(*part);
+  }
   return 0;
 }
 
@@ -185,7 +238,9 @@ void* __wrap_dlsym(const void* handle, const char* name) {
   const bool is_any = handle == RTLD_DEFAULT || handle == RTLD_NEXT || handle == &whole_program;
   for (const auto& [module, use] : *module_uses) {
     if (use.opens == 0 || (is_any ? !use.is_global : module != handle)) continue;
-    if (void* const address = export_of(*module, name)) return address;
+    for (const Module* part : loaded_with(*module) | std::views::reverse) {
+      if (void* const address = export_of(*part, name)) return address;
+    }
   }
   if (is_any) refuse(std::string("dlsym of ") + name + " outside its modules", 0);
   return fail_with(std::string("undefined symbol: ") + name);

@@ -25,12 +25,17 @@ class PipeEnd final : public Description {
   ~PipeEnd() override {
     if (other_ == nullptr) return;
     other_->other_ = nullptr;
+    if (!is_writer_) other_->unread_ = std::move(unread_);
     other_->unread_.has_ended = true;
     other_->note_change();
   }
 
   bool is_stream() const override { return true; }
-  int64_t unread_bytes() const override { return static_cast<int64_t>(unread_.size()); }
+  int access_mode() const override { return is_writer_ ? O_WRONLY : O_RDONLY; }
+
+  int64_t unread_bytes() const override {
+    return static_cast<int64_t>((is_writer_ && other_ != nullptr ? other_ : this)->unread_.size());
+  }
 
   uint32_t events() const override {
     if (!is_writer_) return (unread_.size() > 0 ? POLLIN : 0) | (other_ == nullptr ? POLLHUP : 0);
@@ -40,6 +45,7 @@ class PipeEnd final : public Description {
 
   int64_t read(Transfer& transfer) override {
     if (is_writer_) return -EBADF;
+    if (transfer.left() == 0) return 0;
     const bool was_full = other_ != nullptr && other_->events() == 0;
     const int64_t count = unread_.read(transfer);
     if (was_full) other_->note_change();
@@ -48,6 +54,7 @@ class PipeEnd final : public Description {
 
   int64_t write(Transfer& transfer) override {
     if (!is_writer_) return -EBADF;
+    if (transfer.left() == 0) return 0;
     if (other_ == nullptr) return -EPIPE;
     if (room() < std::min<size_t>(transfer.left(), PIPE_BUF)) return -EAGAIN;
     const std::string bytes = transfer.gather(room());

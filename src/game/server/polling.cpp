@@ -1,10 +1,11 @@
-// select() and poll(). Files and the standard output are always ready.
+// select() and poll(). Ordinary files and the standard output are always ready.
 #include "game/server/polling.hpp"
 
 #include <sys/select.h>
 #include <unistd.h>
 
 #include "game/runtime/open_files.hpp"
+#include "game/server/named_pipes.hpp"
 #include "game/server/signals.hpp"
 
 namespace tickrec::ingame {
@@ -15,6 +16,7 @@ uint32_t events_of(int descriptor, Readiness& found) {
     found.due_ns = std::min(found.due_ns, description->due_ns());
     return all_events_of(*description);
   }
+  if (OpenFile* const pipe = named_pipe_of(descriptor)) return events_of_named_pipe(*pipe, found);
   if (descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO) return POLLOUT | POLLWRNORM;
   return file_of(descriptor) != nullptr ? POLLIN | POLLRDNORM | POLLOUT | POLLWRNORM : POLLNVAL;
 }

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
+from servers import session_in
 
 HEAD = """
     #include <tickrec/background.h>
@@ -172,18 +173,33 @@ def test_a_check_sees_whole_frames_and_all_their_packets(servers):
     assert "the check passed" in servers.tickrec("rerun", done.file, "--check", "sum.lua").stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_a_thread_that_reads_a_named_pipe_stops_no_other(servers):
-    os.mkfifo(servers.folder / "console")
-    server = servers.start_recording(servers.build_text("server.cpp", HEAD + """
-        int main(int, char** words) {
-          std::thread([=] {
-            char letter;
-            if (read(open(words[1], O_RDWR), &letter, 1) < 0) puts("failed");
-          }).detach();
-          usleep(100000);
-        }"""), servers.folder / "console")
-    wait_until(lambda: server.process.poll() is not None or "hung" in server.log.read_text()
-               or "pipe_read" in Path(f"/proc/{server.process.pid}/wchan").read_text(),
-               "it has ended or hung")
-    assert server.process.poll() == 0
+@pytest.mark.parametrize("reads", [
+    "int in = open(path, O_RDWR); read(in, line, 5);",
+    "int in = open(path, O_RDONLY); while (read(in, line + strlen(line), 1) == 1) {}",
+    "pollfd in{open(path, O_RDWR), POLLIN}; if (poll(&in, 1, 0) == 0) { is_waiting = true; }"
+    " else { _exit(9); } poll(&in, 1, -1); read(in.fd, line, 5);",
+    'FILE* in = fopen(path, "r"); ungetc(getc(in), in); fgets(line, sizeof line, in);',
+    "std::ifstream(path).read(line, 5);"], ids=["read", "to its end", "poll", "stdio", "ifstream"])
+def test_a_thread_that_reads_a_named_pipe_stops_no_other(servers, reads):
+    pipe = servers.folder / "console"
+    os.mkfifo(pipe)
+    first = "" if "poll" in reads else "is_waiting = true;"
+    server = servers.start_recording(servers.build_text("server.cpp", HEAD + f"""
+        #include <poll.h>
+        #include <cstring>
+        #include <fstream>
+        char line[80];
+        volatile bool is_waiting;
+        int main(int, char** words) {{
+          std::thread reader([path = words[1]] {{ {first} {reads} }});
+          do usleep(100000); while (!is_waiting);
+          puts("the others play on"), fflush(stdout);
+          reader.join();
+          return strcmp(line, "kick\\n") != 0;
+        }}"""), pipe)
+    wait_until(lambda: "play on" in server.output.read_text() or "hung" in server.log.read_text(),
+               "it plays on, or has hung")
+    assert "hung" not in server.log.read_text()
+    pipe.write_text("kick\n")
+    assert server.process.wait(120) == 0
+    servers.expect_exact(session_in(server.folder))

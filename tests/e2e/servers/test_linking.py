@@ -201,3 +201,51 @@ def test_a_module_may_have_a(servers, play, libraries):
     plain = run(servers.folder / "server", module, module, env=servers.env)
     assert servers.record(servers.folder / "server", module, module,
                           flags=[f"--module={module}"]).stdout == plain.stdout
+
+
+@pytest.mark.parametrize("hiding", [
+    "-fvisibility=hidden", "-Wl,--version-script=none.map", "-O2 -flto -fvisibility=hidden -s"])
+def test_a_library_does_not_get_a_name_that_the_program_hides(servers, hiding):
+    shell(servers, f"""echo '{{ local: *; }};' >none.map; $CC -c {hiding} main.c
+          $CC -shared rules.c -o librules.so; $CC {hiding} main.o -L. -lrules $HERE -o server""",
+          rules="int level = 1; int rate(void) { return 10; } "
+                "int value(void) { return level + rate(); }",
+          main=MAIN + "int level = 2; int rate(void) { return 20; }")
+    assert servers.expect_as_plain(servers.folder / "server").stdout == "11\n"
+
+
+COUNTS_SET_UPS = """
+    #include <stdio.h>
+    int count;
+    __attribute__((constructor)) static void up(void) { puts("set up"); }
+    int counted(void) { return ++count; }
+"""
+
+
+@pytest.mark.parametrize("of_server, in_engine, opened", [
+    ("-lbase", "counted()", "libbase.so"), ("", "0", "game.so"), ("-rdynamic", "play()", "game.so")],
+    ids=["is the program's library too", "has a library of its own", "has a name of the program"])
+def test_a_module_that(servers, of_server, in_engine, opened):
+    shell(servers, f"""$CC -shared base.c -Dplay=counted -o libbase.so
+          $CC -shared game.c -L. -lbase $HERE -o game.so
+          $CC main.c '-DIN_ENGINE={in_engine}' -L. {of_server} $HERE -o server""",
+          base=COUNTS_SET_UPS,
+          game="int counted(void); int play(void) { return counted(); }",
+          main=OPENS_EACH.replace('"play"', '"counted"' if "base" in opened else '"play"'),
+          shared="int counted(void); int play(void) { return -1; }")
+    module = servers.folder / opened
+    servers.expect_as_plain(servers.folder / "server", module, module, flags=[f"--module={module}"])
+
+
+def test_a_library_may_have_versions_of_a_symbol(servers):
+    shell(servers, """echo 'V1 { global: value; local: *; }; V2 { global: value; } V1;' >versions
+          $CC -shared rules.c -Wl,--version-script=versions -o librules.so
+          $CC main.c -L. -lrules $HERE -o server""", main=MAIN,
+          rules='int older(void) { return 1; } __asm__(".symver older, value@V1");\n'
+                'int newer(void) { return 2; } __asm__(".symver newer, value@@V2");')
+    assert servers.expect_as_plain(servers.folder / "server").stdout == "2\n"
+
+
+def test_the_first_link_may_fold_functions(servers):
+    make(servers, 1, "$CC main.o rules.o -fuse-ld=gold -Wl,--icf=all -o server")
+    servers.expect_as_plain(servers.folder / "server")

@@ -26,6 +26,7 @@ using Signals = uint64_t;  // The first word of a sigset_t.
 
 std::array<struct sigaction, NSIG> signal_actions;
 Signals pending_signals = 0;
+std::array<uint32_t, NSIG> queued_signals;  // Real-time ones, behind one that is pending.
 
 bool is_signal(int number) { return number > 0 && number < NSIG; }
 Signals bit_of(int number) { return Signals{1} << (number - 1); }
@@ -57,8 +58,19 @@ int take_pending(ThreadSignals& taker, Signals wanted) {
   Signals& from = (taker.pending & wanted) != 0 ? taker.pending : pending_signals;
   if ((from & wanted) == 0) return 0;
   const int number = std::countr_zero(from & wanted) + 1;
-  from &= ~bit_of(number);
+  if (queued_signals.at(number) > 0) {
+    --queued_signals.at(number);
+  } else {
+    from &= ~bit_of(number);
+  }
   return number;
+}
+
+void discard(int number) {
+  pending_signals &= ~bit_of(number);
+  queued_signals.at(number) = 0;
+  for (Thread* one = first_thread(); one != nullptr; one = one->following())
+    one->signals.pending &= ~bit_of(number);
 }
 
 // What a stand-in blocks while it runs a handler is blocked for the thread that it stands for.
@@ -174,6 +186,7 @@ void* stand_in_for_takers(void* /*unused*/) {
 }
 
 void send_signal(Signals& pending, int number) {
+  if (number >= __SIGRTMIN && (pending & bit_of(number)) != 0) ++queued_signals.at(number);
   pending |= bit_of(number);
   take_allowed(false);
   if (first_taker() != nullptr) {
@@ -236,7 +249,7 @@ int __wrap_sigaction(int number, const struct sigaction* wanted, struct sigactio
   struct sigaction& action = signal_actions.at(number);
   const struct sigaction before = action;
   if (wanted != nullptr) {
-    if (wanted->sa_handler == SIG_IGN) pending_signals &= ~bit_of(number);
+    if (wanted->sa_handler == SIG_IGN) discard(number);
     action.sa_handler = wanted->sa_handler;
     action.sa_flags = wanted->sa_flags;
     action.sa_mask = {{signals_in(wanted->sa_mask)}};
@@ -273,6 +286,12 @@ int __wrap_pthread_sigmask(int how, const sigset_t* given, sigset_t* old) {
 
 int __wrap_sigprocmask(int how, const sigset_t* given, sigset_t* old) {
   return to_int(-__wrap_pthread_sigmask(how, given, old));
+}
+
+int __wrap_sigpending(sigset_t* pending) {
+  const ThreadSignals& own = own_signals();
+  *pending = {{(pending_signals | own.pending) & own.blocked}};
+  return 0;
 }
 
 int __wrap_raise(int number) {

@@ -1,0 +1,86 @@
+# For tickrec-link: binds the names of a server's libraries and modules as the dynamic loader would,
+# though they all go into one link. The input has these lines for each file, in the link's order:
+#   file NUMBER IS_NEEDED SCOPE...  The program is 0. SCOPE is the files that its names are sought in.
+#   export NAME KIND                KIND has "unique", and "bound" if the file looks in itself first.
+#   hide NAME                       The program has it, and does not export it.
+#   symbol NAME TYPE                Of the file's joined object, with nm's letter.
+# Lines of "relocate NUMBER" give the order in which the loader looks up the files' names.
+# It writes lists for objcopy into the folder `to`: NUMBER.weak, NUMBER.local and NUMBER.renamed
+# for each object, and NUMBER.restored for the linked whole.
+
+function defines(file, name) { return (file, name) in type && type[file, name] !~ /[Uvw]/ }
+
+function offers(file, name) { return (file, name) in kind && (file == 0 || defines(file, name)) }
+
+# The first file in this one's scope that has the name, or -1 if it is none of the server's.
+function found_by(file, name,    place) {
+  if (defines(file, name) && (!offers(file, name) || kind[file, name] ~ /bound/)) return file
+  for (place = 1; (file, place) in scope; ++place) {
+    if (offers(scope[file, place], name)) return scope[file, place]
+  }
+  return -1
+}
+
+function is_unique(file, name) { return offers(file, name) && kind[file, name] ~ /unique/ }
+
+# One definition keeps the name, for the program and the system's libraries to find.
+function keeps(file, name) { return name in keeper && keeper[name] == file }
+
+function put(file, list, text) {
+  if (file != open_file) {
+    for (path in is_open) close(path)
+    split("", is_open)
+  }
+  open_file = file
+  is_open[path = to "/" file "." list]
+  print text >>path
+}
+
+$1 == "file" {
+  files[++file_count] = file = $2
+  is_needed[file] = $3
+  for (place = 4; place <= NF; ++place) scope[file, place - 3] = $place
+}
+$1 == "relocate" && !($2 in turn) { turn[$2] = ++turns }
+$1 == "export" { kind[file, $2] = $3 }
+$1 == "hide" || $1 == "export" && file == 0 { keeper[$2] = 0 }
+$1 == "symbol" && $2 !~ /^tickrec_/ {
+  type[file, $2] = $3
+  names[file, ++name_count[file]] = $2
+  if ($2 ~ /^__wrap_/) delete kind[file, $2]
+  if (offers(file, $2) && (is_needed[file] || $3 == "u") && !($2 in keeper)) keeper[$2] = file
+}
+
+END {
+  for (key in names) {
+    split(key, parts, SUBSEP)
+    name = names[key]
+    owner[key] = found_by(parts[1], name)
+    # All get the unique symbol that was found first.
+    if (is_unique(owner[key], name) && (!(name in unique) || turn[parts[1]] < unique_turn[name])) {
+      unique[name] = owner[key]
+      unique_turn[name] = turn[parts[1]]
+    }
+  }
+  for (key in names) {
+    split(key, parts, SUBSEP)
+    if (is_unique(owner[key], names[key])) owner[key] = unique[names[key]]
+    if (owner[key] != parts[1]) is_used_by_another[owner[key], names[key]]
+  }
+  for (number = 1; number <= file_count; ++number) {
+    file = files[number]
+    for (place = 1; place <= name_count[file]; ++place) {
+      name = names[file, place]
+      other = owner[file, place]
+      if (other < 0) continue
+      if (defines(file, name) && (other != file || type[file, name] == "u")) put(file, "weak", name)
+      if (keeps(other, name)) continue
+      if ((other, name) in is_used_by_another) {
+        put(file, "renamed", name " " name ".tickrec_" other)
+        if (other == file) put(file, "restored", name ".tickrec_" other " " name)
+      } else {
+        put(file, "local", name)
+      }
+    }
+  }
+}
