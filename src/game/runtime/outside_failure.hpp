@@ -22,7 +22,11 @@ inline std::atomic<bool>*& failure_flag_around(uint64_t address) {
 
 // For such a handler, first of all. It does not return if the failure is put off.
 inline void put_off_if_in_outside_job(const siginfo_t& info, const void* context) {
-  const greg_t stack = static_cast<const ucontext_t*>(context)->uc_mcontext.gregs[REG_RSP];
+  const auto& interrupted = *static_cast<const ucontext_t*>(context);
+  // An overflow may have left the slot. A job of an earlier build has no stack for signals.
+  const greg_t stack = is_outside_memory(interrupted.uc_stack.ss_sp)
+                           ? reinterpret_cast<greg_t>(interrupted.uc_stack.ss_sp)
+                           : interrupted.uc_mcontext.gregs[REG_RSP];
   const int signal = info.si_signo;
   const bool is_fault =
       signal == SIGSEGV || signal == SIGBUS || signal == SIGILL || signal == SIGFPE;

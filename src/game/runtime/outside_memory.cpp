@@ -1,9 +1,11 @@
 #include "game/runtime/outside_memory.hpp"
 
 #include <sys/mman.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <atomic>
+#include <csignal>
 
 #include "game/runtime/process.hpp"
 
@@ -58,6 +60,7 @@ bool grow(Slot& slot, uint64_t least_bytes) {
 }  // namespace
 
 void* map_outside_memory(uint32_t slot) {
+  if (!map_zeros(start_of(slot) - kOutsideGuardBytes, kOutsideSignalStackBytes)) return nullptr;
   if (!map_zeros(start_of(slot), kJobStackBytes + kGrowthBytes)) return nullptr;
   Slot& mapped = slot_numbered(slot);
   mapped.end = start_of(slot) + kJobStackBytes + kGrowthBytes;
@@ -66,7 +69,17 @@ void* map_outside_memory(uint32_t slot) {
 }
 
 void unmap_outside_memory(uint32_t slot) {
-  __real_munmap(reinterpret_cast<void*>(start_of(slot)), slot_numbered(slot).end - start_of(slot));
+  const uint64_t gap = start_of(slot) - kOutsideGuardBytes;
+  __real_munmap(reinterpret_cast<void*>(gap), slot_numbered(slot).end - gap);
+}
+
+// A server's sigaltstack() is that of its own threads.
+void use_signal_stack_of(uint32_t slot) {
+  const stack_t stack{.ss_sp = reinterpret_cast<void*>(start_of(slot) - kOutsideGuardBytes),
+                      .ss_flags = 0,
+                      .ss_size = kOutsideSignalStackBytes};
+  int64_t call = SYS_sigaltstack;
+  asm volatile("syscall" : "+a"(call) : "D"(&stack), "S"(nullptr) : "rcx", "r11", "memory");
 }
 
 void* allocate_in_outside_job(uint64_t size, uint64_t alignment) {

@@ -9,7 +9,8 @@ namespace tickrec::ingame {
 
 constexpr uint64_t kOutsideMemoryAddress = 0x2c00'0000'0000;
 constexpr uint64_t kOutsideSlotBytes = uint64_t{1} << 32;
-// A slot has a gap, the stack, and from here on the heap.
+// A slot has a gap, the stack, and from here on the heap. The gap starts with a stack for signals.
+constexpr uint64_t kOutsideSignalStackBytes = 256 << 10;
 constexpr uint64_t kOutsideGuardBytes = 1 << 20;
 constexpr uint64_t kOutsideStackEnd = kOutsideGuardBytes + (8 << 20);
 constexpr uint64_t kOutsideFlagBytes = 64;  // Of the stack's top: see outside_failure.hpp.
@@ -23,6 +24,8 @@ inline bool is_in_outside_job() { return is_outside_memory(__builtin_frame_addre
 // Returns the top of its stack, or null if the machine has no memory. `slot` < kMostThreads.
 void* map_outside_memory(uint32_t slot);
 void unmap_outside_memory(uint32_t slot);
+// For the calling thread, so that a handler can run though the job has overflowed its stack.
+void use_signal_stack_of(uint32_t slot);
 
 // From the calling job's heap. Returns zeros, or null if that is full.
 void* allocate_in_outside_job(uint64_t size, uint64_t alignment);

@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <vector>
 
+#include "game/runtime/outside_memory.hpp"
 #include "game/runtime/process.hpp"
 #include "game/server/host_orders.hpp"
 #include "game/server/lasting.hpp"
@@ -54,6 +55,7 @@ int __wrap___cxa_atexit(void (*run)(void*), void* argument, void* module) {
 }
 
 [[noreturn]] void __wrap__exit(int code) {
+  if (is_in_outside_job()) exit_outside_job(__wrap__exit, code);
   order_host(wire::Order::Kind::kExit, code & UINT8_MAX);
   stop_threads();
 }
@@ -66,6 +68,7 @@ int __wrap___cxa_at_quick_exit(void (*run)(), void* /*module*/) {
 }
 
 [[noreturn]] void __wrap_quick_exit(int code) {
+  if (is_in_outside_job()) exit_outside_job(__wrap_quick_exit, code);
   while (!quick_exit_handlers->empty()) {
     void (*const run)() = quick_exit_handlers->back();
     quick_exit_handlers->pop_back();
@@ -75,6 +78,7 @@ int __wrap___cxa_at_quick_exit(void (*run)(), void* /*module*/) {
 }
 
 [[noreturn]] void __wrap_exit(int code) {
+  if (is_in_outside_job()) exit_outside_job(__wrap_exit, code);
   destroy_thread_locals();
   while (!exit_stages->empty()) {
     const ExitStage stage = exit_stages->back();

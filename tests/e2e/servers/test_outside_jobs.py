@@ -7,8 +7,10 @@ SERVER = """
 #include <xmmintrin.h>
 #include <algorithm>
 #include <cstdio>
+#include <cstdlib>
 #include <vector>
 struct Waypoint { int node; double cost; };
+int deepen() { volatile char frame[9000]; return frame[0] = 1, deepen() + frame[1]; }
 void job(const void* input, size_t, void* result, size_t) {
   const int goal = *static_cast<const int*>(input);
   %s
@@ -34,10 +36,20 @@ def test_its_result_has_nothing_of_the_process(servers, job):
 
 
 @pytest.mark.parametrize("failure", ["*reinterpret_cast<volatile int*>(long{goal}) = 1;",
-                                     "std::vector<int>().at(goal);"], ids=["fault", "exception"])
+                                     "std::vector<int>().at(goal);",
+                                     "deepen();"],
+                         ids=["fault", "exception", "overflow"])
 def test_its_crash_reruns(servers, failure):
     job = f"""for (volatile int left = 100000000; left > 0;) left = left - 1;
         if (goal == 3) {failure}"""
     done = servers.record(servers.build_text("server.cpp", SERVER % job), code=None)
     for flags in ([], ["--from", 0]):
         assert "crashed" in servers.tickrec("rerun", done.file, *flags).stdout
+
+
+@pytest.mark.parametrize("call", ["std::exit", "std::quick_exit", "_exit"])
+def test_it_may_end_the_server(servers, call):
+    job = f"""for (volatile int left = 100000000; left > 0;) left = left - 1;
+        if (goal == 3) {call}(7);"""
+    done = servers.record(servers.build_text("server.cpp", SERVER % job), code=7)
+    assert servers.json("rerun", done.file)["verdict"] == "identical"

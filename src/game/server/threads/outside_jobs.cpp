@@ -11,6 +11,7 @@
 #include "game/runtime/clocks.hpp"
 #include "game/runtime/outside_failure.hpp"
 #include "game/runtime/thread_slices.hpp"
+#include "game/server/exit.hpp"
 #include "game/server/threads/thread.hpp"
 #include "tickrec/background.h"
 
@@ -34,6 +35,12 @@ extern "C" void tickrec_enter_outside_job(const void* input, size_t input_bytes,
 
 namespace {
 
+// A job's call of exit() or its kin, which its owner makes as the job arrives.
+struct Exit {
+  void (*call)(int);
+  int code;
+};
+
 // A job as this process runs it. All that it points to is outside the world.
 struct Run {
   uint32_t owner;  // The number of the thread that waits, or 0.
@@ -42,6 +49,7 @@ struct Run {
   void* stack_top;
   pthread_t worker;
   bool has_worker;
+  Exit exit;
   std::atomic<bool> is_done;
   std::atomic<bool> has_failed;
 
@@ -51,6 +59,7 @@ TICKREC_OUTSIDE std::array<Run, kMostThreads> runs{};
 
 // For what runs aside.
 TICKREC_OUTSIDE void* wanted_result = nullptr;
+TICKREC_OUTSIDE Exit wanted_exit{};
 // The owners of the jobs that do not arrive in this step, and then zeros.
 TICKREC_OUTSIDE std::array<uint32_t, kMostThreads> late{};
 
@@ -83,6 +92,7 @@ void* move_to_job(const Run& run, void* bytes, size_t size) {
 void* work(void* argument) {
   Run& run = *static_cast<Run*>(argument);
   const OutsideJob& job = *run.job;
+  use_signal_stack_of(job.slot);
   const void* const input = move_to_job(run, run.job + 1, job.input_bytes);
   void* const result = move_to_job(run, run.result, job.result_bytes);
   __builtin_ia32_ldmxcsr(job.vector_modes);
@@ -134,6 +144,7 @@ Run& run_of(const Thread& owner, bool is_last_try = false) {
   run.job = static_cast<OutsideJob*>(std::malloc(job.bytes()));
   run.result = std::calloc(1, std::max<uint64_t>(job.result_bytes, 1));
   run.is_done = run.has_failed = false;
+  run.exit = {};
   if (run.job != nullptr && run.result != nullptr) {
     std::memcpy(run.job, &job, job.bytes());
     run.stack_top = map_outside_memory(job.slot);
@@ -178,6 +189,7 @@ void take_result(int) {
   Run& run = run_of(this_thread(), /*is_last_try=*/true);
   await(run);
   std::memcpy(wanted_result, run.result, run.job->result_bytes);
+  wanted_exit = run.exit;
   forget(run);
 }
 
@@ -206,6 +218,16 @@ void deliver_outside_results() {
   if (deliver != nullptr) deliver();
 }
 
+void exit_outside_job(void (*call)(int), int code) {
+  const auto slot_of = [](uint64_t address) { return address / kOutsideSlotBytes; };
+  for (Run& run : runs) {
+    if (slot_of(reinterpret_cast<uint64_t>(run.stack_top)) != slot_of(stack_address())) continue;
+    run.exit = {call, code};
+    run.is_done = true;
+  }
+  for (;;) asm volatile("syscall" : : "a"(SYS_exit), "D"(0) : "rcx", "r11", "memory");
+}
+
 extern "C" {
 
 void tickrec_work_in_background() {
@@ -232,6 +254,7 @@ void tickrec_run_outside(tickrec_outside_job* function, const void* input, size_
   wanted_result = result;
   run_aside(take_result);
   release_in_world(std::exchange(this_thread().outside_job, nullptr));
+  if (wanted_exit.call != nullptr) wanted_exit.call(wanted_exit.code);
 }
 
 }  // extern "C"
