@@ -103,6 +103,7 @@ os::Task<> MarkJob::acknowledge() {
     co_await wait_for_history();
     co_await wait_for_holders_of_step();
     co_await recall_distant_past();
+    if (fall_back_before_gap()) co_await recall_distant_past();
     co_await find_shortcut(0s);
   }
   const os::Time prepared = session_.now();
@@ -201,6 +202,31 @@ os::Task<> MarkJob::recall_distant_past() {
   // What lies before a gap is worth keeping, but cannot make the window longer.
   const bool is_final = is_logged_back_to_a_gap(plan(), context_.reporter.log_account());
   co_await recall(context_, record_, take, is_final ? kRecallWait / 3 : kRecallWait);
+}
+
+// A room that has failed gives no checkpoint for the steps after a gap, and nobody can press again.
+// So its mark goes on the last step that can be re-run. Returns whether it has moved.
+bool MarkJob::fall_back_before_gap() {
+  format::MarkInfo& mark = *record_.mutable_mark();
+  if (!is_of_failure(mark) || plan().runnable) return false;
+  const std::vector<Piece> pieces = surviving_pieces();
+  std::set<Step, std::greater<>> ends;
+  for (const Piece& piece : pieces) {
+    if (piece.kind() == Piece::LOG) ends.emplace(piece.steps().last());
+  }
+  for (const Piece& piece : pieces) {
+    if (piece.kind() == Piece::LOG && piece.steps().first() > 0)
+      ends.erase(Step(piece.steps().first() - 1));
+  }
+  for (const Step end : ends) {
+    if (end >= step() || !format::plan_window(pieces, {end, end}).runnable) continue;
+    const Step first = std::max(session_.first_step(), end - (asked().last - asked().first));
+    *record_.mutable_asked() = format::to_steps({first, end});
+    mark.set_unreached_step(std::max(mark.unreached_step(), mark.step()));
+    mark.set_step(end.number());
+    return true;
+  }
+  return false;
 }
 
 os::Task<> MarkJob::find_shortcut(os::Duration wait) {

@@ -37,6 +37,7 @@ class MarkJob {
   os::Task<> wait_for_history();
   os::Task<> wait_for_holders_of_step();
   os::Task<> recall_distant_past();
+  bool fall_back_before_gap();
   os::Task<> find_shortcut(os::Duration wait);
   std::optional<format::Hold> draft_window();
   void choose_splits(const format::WindowPlan& window);

@@ -180,6 +180,9 @@ void Marker::mark_failure(const shared_memory::RoomState& state) {
     format::MarkInfo& mark = *record.mutable_mark();
     mark.set_origin(is_hang(state) ? format::MarkInfo::HANG : format::MarkInfo::CRASH);
     mark.set_note(note);
+    if (const Step marked(mark.step());
+        marked < state.step && session_.room.last_dropped_step() > marked)
+      mark.set_unreached_step(state.step.number());
     mark.set_signal(state.signal);
     const BuildId build(session_.info.build());
     mark.set_backtrace(valid_utf8(with_function_names(state.backtrace, context_.history, build)));

@@ -440,6 +440,23 @@ TEST_F(Marks, ACrashIsMarkedOnceWithItsLastActions) {
   expect_held(holds(Hold::WINDOW)[0]);
 }
 
+TEST_F(Marks, AKillThatNoCheckpointLeadsToIsMarkedBeforeTheGap) {
+  start_all();
+  play(5s);
+  kill_uplink();
+  room.lose_next_record();
+  for (int count = 0; count < 3; ++count) room.advance();
+  room.end(Phase::kCrashed, 0);
+  start_uplink();
+  EXPECT_TRUE(end(Phase::kCrashed, 0));
+
+  ASSERT_EQ(holds(Hold::WINDOW).size(), 1);
+  const Hold hold = holds(Hold::WINDOW)[0].hold;
+  EXPECT_EQ(format::to_range(hold.steps()), (StepRange{Step(0), Step(50)}));
+  EXPECT_EQ(hold.mark().unreached_step(), 53);
+  expect_held(holds(Hold::WINDOW)[0]);
+}
+
 TEST_F(Marks, AHangIsMarkedWithTheStepThatIsStillRunning) {
   start_all();
   play(5s);

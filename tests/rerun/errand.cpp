@@ -47,6 +47,13 @@ struct Errand {
     if (access(path.c_str(), F_OK) == 0) usleep(50'000);
   }
 
+  // It takes longer still where that pipe is, as it would on a slower machine.
+  void brood(const std::string& fifo) {
+    sum += std::random_device()();
+    usleep(1'500'000);
+    wait_at(fifo);
+  }
+
   // Reads its start, and leaves it open.
   void skim(const std::string& path) {
     FILE* const file = std::fopen(path.c_str(), "rb");
@@ -97,6 +104,7 @@ struct Errand {
     if (order == "dig") sum += swap_deep_in_stack(sum | 1);
     if (order.starts_with("read ")) read(rest);
     while (order.starts_with("draw ")) draw_slowly(rest);
+    while (order.starts_with("brood ")) brood(rest);
     if (order.starts_with("skim ")) skim(rest);
     if (order.starts_with("wait ")) wait_at(rest);
     if (order.starts_with("toil ")) toil(std::stoul(rest));

@@ -75,6 +75,7 @@ class Child {
   void report(Cause cause, const char* text, bool is_unrecorded = false, uint64_t trap = 0) {
     answer_.Clear();
     answer_.set_trap(trap);
+    answer_.set_step_ms(step_ms());
     answer_.set_is_unrecorded(is_unrecorded);
     answer_.set_cause(static_cast<uint32_t>(cause));
     answer_.set_error(text);
@@ -157,9 +158,13 @@ class Child {
 
   void step(const Order& order) {
     begin_readings(order);
-    const auto began = std::chrono::steady_clock::now();
+    step_began_ = std::chrono::steady_clock::now();
     note(order, game_->step(Step(order.step()), order.actions()));
-    answer_.set_step_ms((std::chrono::steady_clock::now() - began) / std::chrono::milliseconds(1));
+    answer_.set_step_ms(step_ms());
+  }
+
+  uint64_t step_ms() const {
+    return (std::chrono::steady_clock::now() - step_began_) / std::chrono::milliseconds(1);
   }
 
   BytesView fill_file(const Order& order) {
@@ -303,6 +308,7 @@ class Child {
   Answer answer_;
   std::optional<game::Game> game_;
   const std::chrono::steady_clock::time_point started_ = std::chrono::steady_clock::now();
+  std::chrono::steady_clock::time_point step_began_ = started_;
   Bytes readings_;  // For the next order, or of this one if it reads the machine.
   std::optional<WorldCopy> world_;
   std::optional<WorldCopy> sent_;  // The world as the re-run has it.

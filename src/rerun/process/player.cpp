@@ -152,7 +152,8 @@ Answer Player::receive_within(os::Duration timeout) {
     if (::send(signals_.get(), &has_all, 1, MSG_DONTWAIT | MSG_NOSIGNAL) != 1)
       throw Channel::Closed();
   }
-  if (answer.is_unrecorded()) throw Unrecorded(printable(answer.error()));
+  if (answer.is_unrecorded())
+    throw Unrecorded(printable(answer.error()), std::chrono::milliseconds(answer.step_ms()));
   // It has failed in the sandbox, and would not in a room.
   if (options_.allowed_imports && !answer.unrecorded_call().empty())
     throw UnrecordableCall(printable(answer.unrecorded_call()));

@@ -67,12 +67,14 @@ class GameDidNotStart : public Error {
 class Unrecorded : public Error {
  public:
   // `what` completes "the game ...".
-  explicit Unrecorded(const std::string& what)
-      : Error(Cause::kInvalid, "the game " + what), what_(what) {}
+  explicit Unrecorded(const std::string& what, std::chrono::milliseconds time_in_step = {})
+      : Error(Cause::kInvalid, "the game " + what), what_(what), time_in_step_(time_in_step) {}
   const std::string& what_it_does() const { return what_; }
+  std::chrono::milliseconds time_in_step() const { return time_in_step_; }
 
  private:
   std::string what_;
+  std::chrono::milliseconds time_in_step_;
 };
 
 // A patch has called what no room records.
@@ -92,7 +94,7 @@ class UnrecordableCall : public Unrecorded {
 class PastLiveRoomsDeath : public Unrecorded {
  public:
   explicit PastLiveRoomsDeath(const Unrecorded& read)
-      : Unrecorded(read.what_it_does() + ", since the live room died first") {}
+      : Unrecorded(read.what_it_does() + ", since the live room died first", read.time_in_step()) {}
 };
 
 }  // namespace tickrec::rerun

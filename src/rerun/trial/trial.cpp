@@ -43,18 +43,41 @@ void doubt_unhashed_steps(Report& report) {
                   "Take in hashed steps with --from or --to."};
 }
 
+void doubt_unreached_failure(const Recording& recording, Report& report) {
+  const format::MarkInfo* const mark = recording.mark();
+  if (mark == nullptr || mark->unreached_step() <= report.steps.last.number() ||
+      report.steps.last < Step(mark->step()) || report.verdict() != Verdict::kIdentical)
+    return;
+  report.doubt = {Doubt::Kind::kUnhashed,
+                  fmt::format("{} re-ran, but the room failed in step {}, which lies beyond a gap "
+                              "in its log.",
+                              report.steps, mark->unreached_step()),
+                  fmt::format("For a verdict on the earlier steps alone, use --to {}.",
+                              Step(mark->step()) - 1)};
+}
+
+// A hang's record is made while its step runs. If the step was slow to reach the record's end in
+// the re-run too, the room need not have been held up: it had only not yet read any further.
+bool may_have_gone_on(const Recording& recording, const PastLiveRoomsDeath& past) {
+  constexpr std::chrono::seconds kSlowStep{1};
+  const format::MarkInfo* const mark = recording.mark();
+  return mark != nullptr && (mark->origin() == format::MarkInfo::HANG || mark->was_a_hang()) &&
+         past.time_in_step() >= kSlowStep;
+}
+
 Report run_steps(Recording& recording, const Trial& trial, StageTimes& stage_times) {
   try {
     if (!trial.patched) return run_plain(recording, trial, stage_times);
     return trial.prove ? run_proof(recording, trial, stage_times)
                        : run_patch(recording, trial, stage_times).report;
-  } catch (const PastLiveRoomsDeath&) {
+  } catch (const PastLiveRoomsDeath& past) {
     if (trial.steps.count() == 1) throw;
     Trial finished = trial;
     finished.steps.last = trial.steps.last - 1;
     Report report = run_steps(recording, finished, stage_times);
     const StepRecord* const last = recording.unfinished_step_after(finished.steps.last);
-    report.outlived_live_room = last == nullptr || !is_cut_short(last->readings);
+    report.outlived_live_room =
+        (last == nullptr || !is_cut_short(last->readings)) && !may_have_gone_on(recording, past);
     if (!report.outlived_live_room && !report.doubt) {
       report.doubt = {Doubt::Kind::kUnhashed,
                       fmt::format("step {} cannot be played to its failure, since its record ends "
@@ -88,6 +111,7 @@ Report run_trial(Recording& recording, const Trial& trial) {
   if (report.verdict() == Verdict::kDiverged) explain_divergence(recording, trial.player, report);
   doubt_missed_steps(recording, trial, report);
   doubt_unhashed_steps(report);
+  doubt_unreached_failure(recording, report);
   stage_times.end("finish");
   report.stage_times = stage_times;
   return report;

@@ -105,6 +105,7 @@ void RescueWriter::write_news() {
     add_presses_and_state();
     write_out();
   }
+  if (file_bytes_ > 0 && shared_.steps.written > steps_.place() + kUncheckedBytes) write_lag(true);
   do {
     const bool is_other_spent = rescue_.spooled_until >= other_file_until_;
     if (file_bytes_ == 0 || (file_bytes_ >= kFileBytes && is_other_spent)) begin_other_file();
@@ -112,12 +113,21 @@ void RescueWriter::write_news() {
     add_presses_and_state();
     write_out();
   } while (steps_.has_settled_next());
+  if (!lacks_running_step_) write_lag(false);
   if (has_failed_) {
     add_steps();  // The last may have come after a full batch.
     shared_memory::append_rescue_end(unwritten_, states_);
     write_out();
   }
   if (unwritten_.capacity() > kFileBytes) unwritten_.shrink_to_fit();
+}
+
+// A room may crash while a level is being copied, and be killed before the log says so.
+void RescueWriter::write_lag(bool lags) {
+  if (std::exchange(lags_, lags) == lags) return;
+  add_presses_and_state();
+  shared_memory::append_rescue_lag(unwritten_, ++lag_records_, lags);
+  write_out();
 }
 
 void RescueWriter::write_out() {
@@ -146,10 +156,12 @@ void RescueWriter::add_step(shared_memory::StepReader::Peeked& step, bool is_fin
   Bytes& readings = step.record.readings;
   const uint64_t bytes = readings.size();
   bool is_dropped = step.is_dropped;
+  lacks_running_step_ = false;
   if (bytes > kUncheckedBytes && !is_dropped) {
     const uint64_t logged = file_bytes_ + std::max<off_t>(0, lseek(files_[1].get(), 0, SEEK_END));
-    if (!is_final && !has_failed_ && !has_room(bytes, logged + kSpareForRunningStep * bytes))
-      return;
+    lacks_running_step_ =
+        !is_final && !has_failed_ && !has_room(bytes, logged + kSpareForRunningStep * bytes);
+    if (lacks_running_step_) return;
     is_dropped = !has_room(bytes, kLeastFreeBytes + (has_failed_ ? 0 : logged + bytes));
     if (is_dropped) {
       log::warning("the rescue log lacks what a step read", "step", step.record.step, "why",
@@ -165,6 +177,7 @@ void RescueWriter::clear() {
   if (!std::exchange(state_, std::nullopt) && file_bytes_ == 0) return;
   for (const Fd& file : files_) std::ignore = ftruncate(file.get(), 0);
   file_bytes_ = 0;
+  lags_ = false;
   unwritten_.clear();
   steps_.rewind();
 }
@@ -177,6 +190,7 @@ void RescueWriter::begin_other_file() {
   running_.reset();
   state_.reset();
   append_rescue_start(unwritten_, start_);
+  if (lags_) shared_memory::append_rescue_lag(unwritten_, ++lag_records_, true);
 }
 
 void RescueWriter::add_steps() {

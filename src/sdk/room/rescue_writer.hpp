@@ -22,6 +22,7 @@ class RescueWriter {
   void look();
   void write_news();
   void write_out();
+  void write_lag(bool lags);
   bool has_room(uint64_t bytes, uint64_t spare_bytes) const;
   void add_step(shared_memory::StepReader::Peeked& step, bool is_final);
   void clear();
@@ -42,6 +43,9 @@ class RescueWriter {
   std::optional<shared_memory::RescueState> state_;  // As this file has it.
   uint64_t states_ = 0;
   uint64_t records_ = 0;  // Of steps.
+  uint64_t lag_records_ = 0;
+  bool lags_ = false;
+  bool lacks_running_step_ = false;  // For want of room.
   bool has_failed_ = false;
   capture::Clock::time_point stats_due_;
   capture::Clock::time_point next_try_;

@@ -16,7 +16,7 @@ constexpr char kVersion = '1';
 static_assert(boost::pfr::tuple_size_v<SessionStart> == 12 &&
               boost::pfr::tuple_size_v<Press> == 10 && sizeof(RoomStats) == 64);
 
-enum class Kind : uint8_t { kStart = 1, kStep = 2, kPress = 3, kState = 4, kEnd = 5 };
+enum class Kind : uint8_t { kStart = 1, kStep = 2, kPress = 3, kState = 4, kEnd = 5, kLag = 6 };
 enum StepFlag : uint8_t { kFinal = 1, kDropped = 2, kHasHash = 4, kHasMessages = 8 };
 
 struct Header {
@@ -84,6 +84,13 @@ void append_rescue_end(Bytes& file, uint64_t number) {
   append_record(file, Kind::kEnd, [&](ByteWriter& out) { out.fixed(number); });
 }
 
+void append_rescue_lag(Bytes& file, uint64_t number, bool lags) {
+  append_record(file, Kind::kLag, [&](ByteWriter& out) {
+    out.fixed(number);
+    out.fixed<uint8_t>(lags ? 1 : 0);
+  });
+}
+
 void RescueLog::read(BytesView file) {
   if (file.size() <= kMagic.size() || !file.starts_with(kMagic)) return;
   if (file[kMagic.size()] != kVersion)
@@ -115,6 +122,9 @@ void RescueLog::take_record(BytesView content) {
       return take_state(in);
     case Kind::kEnd:
       ended_state_number_ = std::max(ended_state_number_, in.fixed<uint64_t>());
+      return;
+    case Kind::kLag:
+      lag_ = std::max(lag_, {in.fixed<uint64_t>(), in.fixed<uint8_t>() != 0});
       return;
   }
 }
@@ -175,8 +185,8 @@ std::vector<StepRecord> RescueLog::take_steps() {
     if (!version.is_final) version.record.messages.reset();
     if (version.is_dropped) {
       version.record.readings = cut_to_clock(version.record.readings);
-    } else if (!version.is_final && state_.tells_of_failure() &&
-               ended_state_number_ != state_number_) {
+    } else if (!version.is_final &&
+               (state_.tells_of_failure() ? ended_state_number_ != state_number_ : lag_.second)) {
       note_cut_short(version.record.readings);
     }
     records.push_back(std::move(version.record));

@@ -35,6 +35,9 @@ void append_rescue_state(Bytes& file, uint64_t number, const RescueState& state,
                          const RoomStats& stats);
 // Says that the log has all that the room had read when it was in the state of this `number`.
 void append_rescue_end(Bytes& file, uint64_t number);
+// Says whether the writer is busy with so much of the room's log that it would be late to tell of a
+// crash. The one with the highest `number` counts.
+void append_rescue_lag(Bytes& file, uint64_t number, bool lags);
 
 // What the two files say together.
 class RescueLog {
@@ -49,7 +52,8 @@ class RescueLog {
   RoomState ending() const;
   RoomStats stats() const;
   // As RoomFeed::read_steps() gives them after a room's end. The step in which it failed is noted
-  // as cut short, unless the log says that it has all of that.
+  // as cut short, unless the log says that it has all of that. So is a last step while the log
+  // lags.
   std::vector<StepRecord> take_steps();
   std::vector<Press> waiting_presses() const;
 
@@ -69,6 +73,7 @@ class RescueLog {
   SessionStart start_;
   uint64_t state_number_ = 0;
   uint64_t ended_state_number_ = 0;
+  std::pair<uint64_t, bool> lag_;  // The latest, after its number.
   RescueState state_;
   RoomStats stats_;
   Step newest_;

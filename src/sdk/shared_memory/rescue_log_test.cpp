@@ -58,6 +58,17 @@ TEST_F(TwoFiles, SayThatACrashedStepIsCutShortUnlessTheyHaveItsEnd) {
   }
 }
 
+TEST_F(TwoFiles, SayThatAKilledStepIsCutShortWhileTheirWriterLags) {
+  append_rescue_state(newer, 3, {{.phase = RoomState::Phase::kCrashed}, {}}, {});
+  uint64_t number = 0;
+  for (const bool lags : {true, false}) {
+    append_rescue_lag(newer, ++number, lags);
+    RescueLog log;
+    log.read(newer);
+    EXPECT_EQ(is_cut_short(log.take_steps().back().readings), lags);
+  }
+}
+
 TEST_F(TwoFiles, GiveTheLatestRecordOfARunningStepThoughItIsSmaller) {
   StepRecord early = begun(3), late = begun(3);
   append_reading(early.readings, {.kind = ReadingKind::kBytes, .answer = "used, and read ahead"});

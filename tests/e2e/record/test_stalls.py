@@ -146,6 +146,18 @@ def test_a_hang_that_goes_on_reading_is_not_blamed_on_the_outside(serve, tmp_pat
     assert report["verdict"] == "inconclusive" and "record ends" in report["reason"]
 
 
+def test_nor_is_one_that_reads_now_and_then(serve, tmp_path):
+    os.mkfifo(tmp_path / "gate")
+    server = serve()
+    server.do("play", 10)
+    server.begin_step(f"brood {tmp_path}/gate")
+    wait_until(lambda: b"hung" in server.file.read_bytes(), "the hang is marked")
+    server.process.send_signal(signal.SIGSTOP)
+    (tmp_path / "gate").unlink()
+    report = rerun(server)
+    assert report["verdict"] == "inconclusive" and "record ends" in report["reason"]
+
+
 def test_a_crash_after_more_reading_than_a_step_can_log_is_inconclusive(serve, tmp_path):
     with open(tmp_path / "level", "wb") as level:
         level.truncate(520 << 20)
