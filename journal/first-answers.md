@@ -42,3 +42,18 @@ back without drawing. It keeps its step, and is given back only in later ones.
 **No fix is possible for `if (!salt) salt = rand()`.** The salt is a function of the world in some earlier step, which `save` does not write. `if (!salt) salt = world.next_random()` and
 `if (!salt) salt = step` are the same mistake, and make no call that could be recorded. Filing draws by their return address would mend the first spelling alone, and not once it goes through
 the engine's own wrapper. Only the process's memory has the value, and `OWN_MEMORY` means that it is not ours to copy. Such a mark says `diverged`, which is true.
+
+## Later answers
+
+`load` fills caches as the room had them, so it [needs what the room read last](bugs/restored-engine-gets-stale-answers.md).
+
+| Option | Outcome |
+|---|---|
+| Keep later runs among the first answers | Rejected: one streamed file would use up the room that later statics need |
+| Give everyone the latest answer | Rejected: a static keeps what it read first |
+| Try the first and the latest, and keep what matches the hashes | Rejected: the hashes say nothing of a value that only a patch uses |
+| A budget of their own, and each answer with its step | Chosen. A reader of 0.2.0 passes over them |
+
+A path that has changed 64 times, or whose change finds no room, is logged as unkept from that step on. A patch's `load` then gets nothing of it, and is played from step 0.
+
+An engine whose cache keeps an old text, while its steps read the new one for another purpose, now gets the new one in `load`, as it would from a real disk. Its marks fall back to step 0.

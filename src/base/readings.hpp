@@ -48,6 +48,9 @@ enum class ReadingKind : uint8_t {
 // The number of a kNewFeature, if the feature is one that version 2 of the log had no word for.
 constexpr uint64_t kFeatureOfVersion3 = 1;
 
+// The number of a kStartFolder, if that room gave no two of the recorded folders one stand-in.
+constexpr uint64_t kKeptFoldersApart = 1;
+
 struct Reading {
   ReadingKind kind{};
   BytesView path;

@@ -11,14 +11,67 @@ namespace {
 
 constexpr size_t kPartBytes = 4 * limits::kMiB;
 
-bool can_be_given_again(const Reading& reading) {
+// No game asks for these facts, and 0.2.0 passes over them.
+constexpr BytesView kEndSubject = "its later answers";
+constexpr BytesView kUnkeptSubject = "its unkept answers";
+constexpr auto kStateFact = static_cast<uint64_t>(ingame::Fact::kState);
+
+bool is_state(const Reading& reading, BytesView subject) {
+  return reading.kind == ReadingKind::kFact && reading.number == kStateFact &&
+         reading.path == subject;
+}
+
+bool only_looks(const Reading& reading) {
   using enum ReadingKind;
   const ReadingKind kind = reading.kind;
-  const bool only_looks =
-      kind == kStatus || kind == kAccess || kind == kBytes || kind == kFolder ||
-      (kind == kOpen && (reading.number & O_CREAT) == 0) ||
-      (kind == kFact && reading.number < static_cast<uint64_t>(ingame::Fact::kState));
-  return kind == kDevice || (only_looks && reading.version == 0);
+  return kind == kStatus || kind == kAccess || kind == kBytes || kind == kFolder ||
+         (kind == kOpen && (reading.number & O_CREAT) == 0) ||
+         (kind == kFact && reading.number < kStateFact);
+}
+
+bool can_be_given_again(const Reading& reading) {
+  return reading.kind == ReadingKind::kDevice || (only_looks(reading) && reading.version == 0);
+}
+
+Bytes packed(const std::vector<Reading>& readings) {
+  Bytes all;
+  for (const Reading& reading : readings) append_reading(all, reading);
+  return all;
+}
+
+// Up to `until` each answer replaces the earlier ones. After it, they only fill gaps, and not in a
+// file that is seen to have changed.
+KnownAnswers known_at(const std::vector<StepsAnswers>& history, std::optional<Step> until) {
+  KnownAnswers known;
+  std::set<BytesView> changed_files;
+  const auto take = [&](const Reading& reading, bool replaces) {
+    const bool is_run = reading.kind == ReadingKind::kBytes;
+    if (!replaces && known.news_in(reading) == KnownAnswers::News::kChange) {
+      if (is_run) changed_files.insert(reading.path);
+    } else if (replaces || !is_run || !changed_files.contains(reading.path)) {
+      known.take(reading);
+    }
+  };
+  for (const StepsAnswers& one : history) {
+    for (const Reading& reading : one.first) {
+      if (only_looks(reading)) take(reading, one.step <= until);
+    }
+    for (const Reading& reading : one.later) take(reading, one.step <= until);
+  }
+  return known;
+}
+
+Bytes first_draws(const std::vector<StepsAnswers>& history) {
+  FirstAnswerFilter filter;
+  Bytes draws;
+  for (const StepsAnswers& one : history) {
+    Bytes of_step;
+    for (const Reading& reading : one.first) {
+      if (reading.kind == ReadingKind::kDevice) append_reading(of_step, reading);
+    }
+    draws += filter.take_new(of_step);
+  }
+  return draws;
 }
 
 }  // namespace
@@ -53,6 +106,93 @@ Bytes FirstAnswerFilter::take_new(BytesView readings, size_t most_bytes) {
   }
   given_.merge(now_given);
   return taken;
+}
+
+KnownAnswers last_answers_in(BytesView readings) {
+  KnownAnswers last;
+  for (const Reading& reading : unpack_readings(readings)) {
+    const bool is_of_append =
+        reading.kind == ReadingKind::kStatus && reading.number >= ingame::kStatusOfAppend;
+    if (only_looks(reading) && !is_of_append) last.take(reading);
+  }
+  return last;
+}
+
+void append_unkept_path(Bytes& history, BytesView path) {
+  append_reading(history, {ReadingKind::kFact, kUnkeptSubject, kStateFact, 0, 0, path});
+}
+
+void append_steps_end(Bytes& history, Step step, BytesView later_answers) {
+  append_reading(history,
+                 {ReadingKind::kFact, kEndSubject, kStateFact, step.number(), 0, later_answers});
+}
+
+Bytes history_of_set_up(BytesView readings) {
+  Bytes history = FirstAnswerFilter().take_new(readings), later;
+  const KnownAnswers first = last_answers_in(history), last = last_answers_in(readings);
+  for (const BytesView path : last.paths()) {
+    for (const Reading& reading : last.of(path)) {
+      if (first.news_in(reading) != KnownAnswers::News::kNone) append_reading(later, reading);
+    }
+  }
+  append_steps_end(history, Step(0), later);
+  return history;
+}
+
+// A reading ends with its answer.
+BytesView after_set_up(BytesView history) {
+  for (const Reading& reading : unpack_readings(history)) {
+    if (is_state(reading, kEndSubject))
+      return history.substr(reading.answer.data() + reading.answer.size() - history.data());
+  }
+  return {};
+}
+
+std::vector<StepsAnswers> unpack_history(BytesView history, Step last) {
+  std::vector<StepsAnswers> steps;
+  StepsAnswers next{.step = last};
+  for (const Reading& reading : unpack_readings(history)) {
+    if (is_state(reading, kEndSubject)) {
+      next.step = Step(reading.version);
+      next.later = unpack_readings(reading.answer);
+      steps.push_back(std::exchange(next, {.step = last}));
+    } else if (is_state(reading, kUnkeptSubject)) {
+      next.unkept_paths.push_back(reading.answer);
+    } else {
+      next.first.push_back(reading);
+    }
+  }
+  if (!next.first.empty()) steps.push_back(std::move(next));
+  return steps;
+}
+
+AnswersAtStep answers_at(BytesView history, Step step) {
+  const std::vector<StepsAnswers> steps = unpack_history(history);
+  const KnownAnswers first = known_at(steps, std::nullopt), latest = known_at(steps, step);
+  AnswersAtStep answers{.first = first_draws(steps)};
+  for (const BytesView path : latest.paths()) {
+    answers.first += packed(first.of(path));
+    const std::vector<Reading> last = latest.of(path);
+    const auto is_news = [&](const Reading& reading) {
+      return first.news_in(reading) != KnownAnswers::News::kNone;
+    };
+    if (std::ranges::any_of(last, is_news)) answers.latest += packed(last);
+  }
+  for (const StepsAnswers& one : steps) {
+    for (const BytesView path : one.unkept_paths) {
+      if (one.step <= step) answers.unkept_paths.emplace(path);
+    }
+  }
+  return answers;
+}
+
+Bytes draws_until(BytesView history, Step step) {
+  const Bytes all = first_draws(unpack_history(history));
+  std::vector<Reading> draws = unpack_readings(all);
+  std::erase_if(draws, [&](const Reading& draw) {
+    return draw.path != ingame::kStaticsSubject || draw.version > step.number();
+  });
+  return packed(draws);
 }
 
 Packed pack_first_answers(BytesView readings, StepRange steps) {

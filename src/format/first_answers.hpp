@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "base/readings.hpp"
+#include "format/known_answers.hpp"
 #include "format/records.hpp"
 
 namespace tickrec::format {
@@ -25,6 +26,38 @@ class FirstAnswerFilter {
  private:
   std::set<std::tuple<ReadingKind, std::string, uint64_t>> given_;
 };
+
+// What a step's readings leave known of each path, if that can be given again. Throws kDamaged.
+KnownAnswers last_answers_in(BytesView readings);
+
+// A history of answers has, for each step that brings any news: its first answers, any paths whose
+// changes are no longer kept, and an end with its other news.
+void append_unkept_path(Bytes& history, BytesView path);
+void append_steps_end(Bytes& history, Step step, BytesView later_answers);
+// The start of a history. Throws kDamaged.
+Bytes history_of_set_up(BytesView readings);
+BytesView after_set_up(BytesView history);
+
+struct StepsAnswers {
+  Step step;
+  std::vector<Reading> first, later;
+  std::vector<BytesView> unkept_paths;
+};
+// Any after the last end, as in a piece of 0.2.0, count for `last`. Throws kDamaged.
+std::vector<StepsAnswers> unpack_history(BytesView history, Step last = Step(0));
+
+// What an engine that is restored after some step may be given.
+struct AnswersAtStep {
+  // For a static's initialiser: the first answer to each question, and its draws.
+  Bytes first;
+  // For the rest of it, in place of those of the same paths: what the room had last read.
+  Bytes latest;
+  std::set<std::string, std::less<>> unkept_paths;  // The room may have read otherwise since.
+};
+// Throws kDamaged.
+AnswersAtStep answers_at(BytesView history, Step step);
+// What statics had drawn by the end of `step`. Throws kDamaged.
+Bytes draws_until(BytesView history, Step step);
 
 // A BUILD piece of what was first answered by the last of `steps`, which start with the session.
 Packed pack_first_answers(BytesView readings, StepRange steps);

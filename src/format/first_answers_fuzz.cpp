@@ -15,5 +15,8 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   format::may_ask_again({data, size});
   TICKREC_ASSERT(filter.take_new({data, size}).empty());
   TICKREC_ASSERT(format::FirstAnswerFilter().take_new(taken) == taken);
+  const Bytes history = format::history_of_set_up({data, size});
+  TICKREC_ASSERT(format::after_set_up(history).empty());
+  format::answers_at(history, Step(0));
   return 0;
 }

@@ -31,6 +31,29 @@ TEST(FirstAnswers, SmallAnswersGetRoomBeforeFiles) {
   EXPECT_EQ(FirstAnswerFilter().take_new(both, both.size() - 1), packed({small}));
 }
 
+TEST(FirstAnswers, AnEngineGetsWhatTheRoomHadLastReadAndAStaticWhatItFirstDid) {
+  const Bytes first = packed({run_of("a", 0, "1234"), run_of("a", 4, "")});
+  Bytes history = history_of_set_up(first);
+  append_steps_end(history, Step(5), packed({run_of("a", 2, "xyz")}));
+  append_unkept_path(history, "a");
+  append_steps_end(history, Step(9), packed({run_of("a", 1, "")}));
+  EXPECT_EQ(answers_at(history, Step(9)).first, first);
+  EXPECT_EQ(answers_at(history, Step(4)).latest, "");
+  EXPECT_EQ(answers_at(history, Step(5)).latest,
+            packed({run_of("a", 0, "12"), run_of("a", 2, "xyz")}));
+  EXPECT_EQ(answers_at(history, Step(9)).latest, packed({run_of("a", 0, "1"), run_of("a", 1, "")}));
+  EXPECT_TRUE(answers_at(history, Step(8)).unkept_paths.empty());
+  EXPECT_TRUE(answers_at(history, Step(9)).unkept_paths.contains("a"));
+  EXPECT_EQ(FirstAnswerFilter().take_new(history), first) << "as 0.2.0 reads it";
+}
+
+TEST(FirstAnswers, LaterPartsOfAFileThatHasNotChangedAreFirstAnswersToo) {
+  Bytes history = history_of_set_up(packed({run_of("a", 0, "12")}));
+  append_steps_end(history, Step(5), packed({run_of("a", 1, "23"), run_of("a", 9, "9")}));
+  EXPECT_EQ(answers_at(history, Step(0)).first,
+            packed({run_of("a", 0, "1"), run_of("a", 1, "23"), run_of("a", 9, "9")}));
+}
+
 TEST(FirstAnswers, AHoldHasThoseThatItsLogReachesAndTakesNoneForTheBuild) {
   const auto piece = [](Piece::Kind kind, uint64_t first, uint64_t last) {
     return pack(kind, {Step(first), Step(last)}, {Object(std::to_string(last))}).piece;

@@ -56,7 +56,7 @@ void LogWriter::append(StepRecord record) {
   if (!record.messages) write_run();
   if (run_.empty()) run_started_ = session_.now();
   next_ = record.step + 1;
-  first_answers_.note(record.readings);
+  first_answers_.note(record.step, record.readings);
   record.readings =
       format::store_readings(record.readings, format::kReadingBytesInRun, run_objects_);
   run_bytes_ += record.actions.size() + record.readings.size();

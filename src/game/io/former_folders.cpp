@@ -143,7 +143,7 @@ std::set<Path> FormerFolders::read_gone(const Path& folder) const {
 }
 
 void FormerFolders::add_value(const Path& value) {
-  if (!value.is_absolute()) return;
+  if (!value.is_absolute() || keeps_folders_apart()) return;
   const Path whole = real(value);
   const Path known = type_of(whole) != 0 ? whole : whole.parent_path();
   if (known.has_relative_path() && type_of(known) != 0 && !stand_in_of(whole))
@@ -168,7 +168,8 @@ std::string FormerFolders::to_return_to(const Path& folder) {
   if (folder.is_relative() && std::ranges::none_of(starts_, leads_there_too))
     return to_enter(folder.c_str());
   const bool needs_stand_in = whole.has_relative_path() && !stand_in_of(whole);
-  const bool stays_apart = needs_stand_in && shares_a_name_with_start(whole);
+  const bool stays_apart =
+      needs_stand_in && (keeps_folders_apart() || shares_a_name_with_start(whole));
   if (needs_stand_in && !stays_apart) stand_ins_[whole] = here();
   std::string own =
       stays_apart ? to_write((whole / ".").c_str(), Content::kNeeded) : to_enter(whole.c_str());

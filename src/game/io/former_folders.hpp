@@ -10,9 +10,10 @@
 namespace tickrec::game {
 
 // A world that is taken over remembers the recorded room's folders, which that room may still use.
-// Each gets a stand-in where this server started. The game writes only there, and reads from the
-// former folder what it has not written. Any other folder may be one that the world remembers, so
-// one more stands in for all the rest. In any other room every path is itself.
+// The folder where this server started stands in for the one where that did. The game writes only
+// there, and reads from the former folder what it has not written. Any other folder may be one that
+// the world remembers, so one more stands in for all the rest. No two files share a stand-in. In
+// any other room every path is itself.
 // It never throws for the disk's sake.
 class FormerFolders {
  public:
@@ -27,6 +28,10 @@ class FormerFolders {
   // Gives that folder, or the new one that is used if it will not do. `launch` is where this
   // server was started, or empty if that is not known.
   const Path& take_over_from(const std::vector<std::string>& starts, const Path& launch);
+  // A room of 0.2.0 let this server's folder stand in for the entered one too, and for those in
+  // variables. Whoever takes over from such a room must look for its files there.
+  void share_stand_in() { shares_stand_in_ = true; }
+  bool keeps_folders_apart() const { return !shares_stand_in_ && !elsewhere_.empty(); }
   bool is_in_use() const { return !stand_ins_.empty() || !elsewhere_.empty(); }
   // The game had put this in a variable, and it may be a path.
   void add_value(const Path& value);
@@ -92,6 +97,7 @@ class FormerFolders {
   Path unfit_;      // Where the server started, if it cannot keep its files there.
   Path elsewhere_;  // The root's stand-in.
   bool has_written_elsewhere_ = false;
+  bool shares_stand_in_ = false;
   std::set<Path> starts_;
   std::map<Path, Path> stand_ins_;
   // Paths into these stand-ins also find the former's files.

@@ -10,6 +10,12 @@ namespace tickrec::game {
 
 using ingame::Request;
 
+constexpr BytesView kOfferSubject = "its offered answers";
+
+void append_offer(Bytes& readings, Asker asker, BytesView packed) {
+  append_reading(readings, {ReadingKind::kFact, kOfferSubject, kStateFact, asker, 0, packed});
+}
+
 struct GameIo::Sources {
   IoState state;
   LiveIo live{state};
@@ -43,8 +49,18 @@ std::string GameIo::take_over_from(const std::vector<std::string>& folders,
                                    const std::string& launch, BytesView readings) {
   MachineFiles& machine = sources_->state.machine;
   std::string own_folder = machine.former_folders().take_over_from(folders, launch);
-  for (const Reading& reading : unpack_readings(readings)) machine.take_over_identity(reading);
+  bool shares_stand_in = folders.size() > 1;
+  for (const Reading& reading : unpack_readings(readings)) {
+    if (reading.kind == ReadingKind::kStartFolder && reading.number == kKeptFoldersApart)
+      shares_stand_in = false;
+    machine.take_over_identity(reading);
+  }
+  if (shares_stand_in) machine.former_folders().share_stand_in();
   return own_folder;
+}
+
+bool GameIo::keeps_folders_apart() const {
+  return sources_->state.machine.former_folders().keeps_folders_apart();
 }
 
 void GameIo::simulate_for_patch() {
@@ -59,6 +75,18 @@ void GameIo::simulate_other_play(Bytes usual_readings) {
 
 void GameIo::offer_first_answers(Asker asker, Bytes packed) {
   sources_->for_readings->offer_first_answers(asker, std::move(packed));
+}
+
+void GameIo::take_offers(BytesView readings) {
+  for (const Reading& offer : unpack_readings(readings)) {
+    if (offer.kind != ReadingKind::kFact || offer.path != kOfferSubject) continue;
+    if (sources_->current->is_live()) {
+      note_new_feature();
+      sources_->live.inherit_draws(Bytes(offer.answer));
+    } else {
+      offer_first_answers(offer.version, Bytes(offer.answer));
+    }
+  }
 }
 
 std::map<Asker, Bytes> GameIo::take_asked_again() {
@@ -124,8 +152,10 @@ void GameIo::end_step() {
 void GameIo::note_restored_world() { sources_->simulated.note_restored_world(); }
 
 void GameIo::note_new_feature() {
-  if (!std::exchange(sources_->state.uses_new_feature, true))
-    sources_->current->log({.kind = ReadingKind::kNewFeature});
+  if (std::exchange(sources_->state.uses_new_feature, true)) return;
+  sources_->current->log({.kind = ReadingKind::kNewFeature});
+  if (sources_->state.held_files)
+    sources_->current->log({ReadingKind::kFact, ingame::kFirstAnswersSubject, kStateFact});
 }
 
 void GameIo::keep_held_files() { sources_->state.held_files.emplace(); }

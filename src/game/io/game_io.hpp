@@ -23,7 +23,10 @@ class Unrecorded : public Error {
 using Asker = uint64_t;
 constexpr Asker kStepAsker = 0;  // A step, outside any static's initialiser.
 constexpr Asker kLoadAsker = 1;
-constexpr Asker kAnyAsker = 2;  // Only for offers.
+constexpr Asker kAnyAsker = 2;  // Only for offers: what an asker gets of a path that its own lack.
+
+// For a room that is served or taken over. An SDK of 0.2.0 passes over it.
+void append_offer(Bytes& readings, Asker asker, BytesView packed);
 
 // The clock, files and random bytes, as a game finds them. In a live room they are the machine's,
 // and each answer is logged before the game has it (LiveIo). In a re-run the log is all there is
@@ -46,9 +49,10 @@ class GameIo {
   void begin_live(ClockTimes now);
   void begin_recorded(Bytes readings);
   // For a room that takes over, before the game resumes: see FormerFolders. `readings` are those of
-  // the world's step.
+  // the world's step, and the recorded session's start folders.
   std::string take_over_from(const std::vector<std::string>& folders, const std::string& launch,
                              BytesView readings);
+  bool keeps_folders_apart() const;
 
   // Either or both of these two may come before the first begin_recorded().
   // For a patch. Once it has written to a path that the room did not use, no file can be read.
@@ -59,6 +63,9 @@ class GameIo {
   // After those, and once for each asker. What a step's readings lack is then taken from these, if
   // that one asks: see format/first_answers.hpp.
   void offer_first_answers(Asker asker, Bytes packed);
+  // The same for each append_offer() among these readings. A live room takes only statics' draws,
+  // which it logs.
+  void take_offers(BytesView readings);
   // Those that it has taken since the last time, as that step's log would have had them.
   std::map<Asker, Bytes> take_asked_again();
   // These vary what rdtsc and its kin give a re-run: see ingame::ResultsStart.

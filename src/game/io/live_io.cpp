@@ -33,6 +33,22 @@ void LiveIo::begin_step(ClockTimes now) {
     log({ReadingKind::kFact, ingame::kFirstAnswersSubject, kStateFact});
 }
 
+void LiveIo::inherit_draws(Bytes packed) {
+  inherited_draws_ = std::move(packed);
+  for (const Reading& draw : unpack_readings(inherited_draws_)) {
+    draws_by_name_[draw.number] = draw;
+    log(draw);
+  }
+}
+
+bool LiveIo::recall_first_answers(const IoCall& call) {
+  if (call.request != ingame::Request::kRecallDraw) return false;
+  const auto draw = draws_by_name_.find(call.number);
+  return draw != draws_by_name_.end() &&
+         state.answers.try_emplace(question_of(draw->second), IoAnswer{0, draw->second.answer})
+             .second;
+}
+
 void LiveIo::log_held_files() {
   for (const auto& [slot, file] : state.held_files->open_files()) {
     const ingame::FileHandle handle{slot, file.flags};

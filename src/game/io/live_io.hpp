@@ -18,7 +18,10 @@ class LiveIo final : public IoSource {
   // These two are safe in a signal handler.
   void note_breakpoint() { has_met_breakpoint_ = true; }
   void log_outlived_breakpoints();
+  // For an engine that is taken over: what its statics drew in the recorded room.
+  void inherit_draws(Bytes packed);
 
+  bool recall_first_answers(const IoCall& call) override;
   bool is_live() const override { return true; }
   void log(const Reading& reading) override;
   void begin_results(ingame::ResultsStart& start) const override;
@@ -50,6 +53,8 @@ class LiveIo final : public IoSource {
 
   BreakpointWatch breakpoint_watch_;
   std::atomic<bool> has_met_breakpoint_ = false;
+  Bytes inherited_draws_;
+  std::map<uint64_t, Reading> draws_by_name_;
   Bytes clock_;                              // Packed.
   std::deque<UnsettledRun> unsettled_runs_;  // They are the log's last readings, in order.
   UnsettledRun* cursors_run_ = nullptr;

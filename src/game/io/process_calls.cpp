@@ -40,6 +40,10 @@ int64_t fact(IoSource& io, const IoCall& call) {
   };
   // As a game loads, and in the log of a build that recorded nothing, there are no readings.
   if (!state.clock) {
+    io.recall_first_answers(call);
+    const auto recalled = state.answers.find({ReadingKind::kFact, call.path, 0, call.number});
+    if (recalled != state.answers.end())
+      return pass_on(recalled->second.error, recalled->second.bytes);
     const MachineFiles::Result result = ask();
     return pass_on(-result.error, result.bytes);
   }

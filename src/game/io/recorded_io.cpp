@@ -152,8 +152,8 @@ void RecordedIo::note_asker() {
 
 bool RecordedIo::recall_first_answers(const IoCall& call) {
   if (call.path == nullptr) return false;
-  const auto found =
-      first_by_path_.find({first_answers_.contains(kAnyAsker) ? kAnyAsker : asker_, call.path});
+  auto found = first_by_path_.find({asker_, call.path});
+  if (found == first_by_path_.end()) found = first_by_path_.find({kAnyAsker, call.path});
   if (found == first_by_path_.end() || state.changes.own_version_of(call.path) != 0) return false;
   // The runs of a file that the engine has got back go by its slot.
   const uint64_t version = calls::version_of(state, call.path, call.file);

@@ -109,6 +109,7 @@ void Game::use_job_threads() { library_->jobs().use_threads(); }
 
 GameIo& Game::io() { return library_->io(); }
 bool Game::takes_readings() const { return library_->definition().takes_readings; }
+bool Game::owns_its_memory() const { return library_->definition().owns_its_memory; }
 bool Game::grows() const { return library_->definition().grows; }
 uint64_t Game::world_bytes_now() { return world_header().world_bytes(); }
 

@@ -77,6 +77,7 @@ class Game {
   // Where its clock and files come from. An older build has neither.
   GameIo& io();
   bool takes_readings() const;
+  bool owns_its_memory() const;
   // As those of GameIo, for the process's game, which must be in a step.
   static void log_unfinished_results();
   static void note_breakpoint();

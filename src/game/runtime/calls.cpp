@@ -262,6 +262,7 @@ extern "C" void tickrec_carry_out_call() {
   process.may_use_heap = !owns_its_memory() && !leaves_world_alone;
   process.is_playing = call.call != Call::kLoad && call.call != Call::kUnload;
   process.may_grow = game.heap_bytes == nullptr && !leaves_world_alone;
+  if (owns_its_memory()) note_calling_thread();
   forget_scopes();
   process.rest_of_tokens = nullptr;
   if (&__signgam != nullptr) __signgam = 0;

@@ -16,10 +16,14 @@ extern "C" {
 ssize_t __wrap_getrandom(void* to, size_t size, unsigned flags) {
   const StaticsDraw statics;
   if (statics.recall(to, size)) return static_cast<ssize_t>(size);
-  // No room has logged an engine's load(), and nothing that it saves may depend on this.
-  if (!must_be_reproducible() || exchange().call == Call::kResume)
-    return __real_getrandom(to, size, flags);
+  if (!must_be_reproducible()) return __real_getrandom(to, size, flags);
   if (!process.may_change_world) return or_errno(-EAGAIN);
+  // No room has logged an engine's load(), and nothing that it saves may depend on this.
+  if (exchange().call == Call::kResume) {
+    const ssize_t count = __real_getrandom(to, size, flags);
+    if (count > 0) statics.keep(to, count);
+    return count;
+  }
   const int64_t count = ask_loader(Request::kReadDevice, "/dev/urandom", 0, to, size);
   if (count > 0) statics.keep(to, count);
   return or_errno(count);

@@ -6,7 +6,9 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <cstdio>
+#include <cstdlib>
 
 #include "game/runtime/process.hpp"
 
@@ -28,6 +30,35 @@ namespace {
 int count_threads(int failure, int more) {
   if (failure == 0 && must_be_reproducible() && !owns_its_memory())
     exported_tickrec_leftovers.threads += more;
+  return failure;
+}
+
+template <typename Result>
+struct EnginesThread {
+  Result (*work)(void*);
+  void* argument;
+  bool is_inside;
+
+  static Result run(void* start) {
+    const EnginesThread thread = *static_cast<EnginesThread*>(start);
+    begin_engines_thread(thread.is_inside);
+    std::free(start);
+    const Result result = thread.work(thread.argument);
+    end_engines_thread();
+    return result;
+  }
+};
+
+// `create` takes the work and its argument, and gives 0 or a failure.
+template <typename Result>
+int start_thread(Result (*work)(void*), void* argument, int no_memory, const auto& create) {
+  if (!owns_its_memory()) return count_threads(create(work, argument), 1);
+  auto* const start =
+      static_cast<EnginesThread<Result>*>(std::malloc(sizeof(EnginesThread<Result>)));
+  if (start == nullptr) return no_memory;
+  *start = {work, argument, is_worlds_thread() && lane().outside_depth == 0};
+  const int failure = create(EnginesThread<Result>::run, start);
+  if (failure != 0) std::free(start);
   return failure;
 }
 
@@ -72,7 +103,9 @@ extern Import tickrec_imports[];
 
 int __wrap_pthread_create(pthread_t* thread, const pthread_attr_t* options, void* (*work)(void*),
                           void* argument) {
-  return count_threads(__real_pthread_create(thread, options, work, argument), 1);
+  return start_thread(work, argument, EAGAIN, [&](auto* run, void* start) {
+    return __real_pthread_create(thread, options, run, start);
+  });
 }
 
 int __wrap_pthread_join(pthread_t thread, void** result) {
@@ -80,7 +113,9 @@ int __wrap_pthread_join(pthread_t thread, void** result) {
 }
 
 int __wrap_thrd_create(thrd_t* thread, thrd_start_t work, void* argument) {
-  return count_threads(__real_thrd_create(thread, work, argument), 1);
+  return start_thread(work, argument, thrd_nomem, [&](auto* run, void* start) {
+    return __real_thrd_create(thread, run, start);
+  });
 }
 
 int __wrap_thrd_join(thrd_t thread, int* result) {

@@ -94,7 +94,7 @@ bool OpenFile::can_read() const { return (handle.flags & O_ACCMODE) != O_WRONLY;
 bool OpenFile::can_write() const { return (handle.flags & O_ACCMODE) != O_RDONLY; }
 int OpenFile::descriptor() const { return kFirstDescriptor + handle.slot; }
 
-bool is_playing_here() { return process.is_playing && (owns_its_memory() || is_in_call()); }
+bool is_playing_here() { return process.is_playing && is_worlds_thread(); }
 
 OpenFile& file_in(int slot) {
   take_turn();

@@ -1,6 +1,7 @@
 // What the code linked into a game keeps for itself. The linker puts it outside the world.
 #pragma once
 
+#include "game/runtime/engine_threads.hpp"
 #include "game/runtime/exchange.hpp"
 #include "game/runtime/gates.h"
 #include "game/runtime/heap.hpp"
@@ -101,9 +102,13 @@ inline bool is_in_call() {
 inline bool allocates_in_world() {
   return process.may_use_heap && lane().outside_depth == 0 && is_in_call();
 }
+// Any other thread is outside the world, whatever the step is doing.
+inline bool is_worlds_thread() {
+  return is_in_call() || (owns_its_memory() && is_engines_thread());
+}
 // Whether what libc answers now can reach the world.
 inline bool must_be_reproducible() {
-  return process.is_playing && lane().outside_depth == 0 && (owns_its_memory() || is_in_call());
+  return process.is_playing && lane().outside_depth == 0 && is_worlds_thread();
 }
 
 // For a constructor of the library, which cannot fail. The first call then does, with this text.

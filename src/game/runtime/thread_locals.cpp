@@ -111,13 +111,13 @@ void swap_thread_locals_at_scopes() { swaps_at_scopes = true; }
 
 // Another thread is outside the world anyway, and must leave the step's count alone.
 void enter_scope() {
-  if (!is_in_call() && !owns_its_memory()) return;
+  if (!is_worlds_thread()) return;
   if (swaps_at_scopes && allocates_in_world()) swap_in();
   ++lane().outside_depth;
 }
 
 void leave_scope() {
-  if (!is_in_call() && !owns_its_memory()) return;
+  if (!is_worlds_thread()) return;
   if (--lane().outside_depth == 0) swap_out();
 }
 

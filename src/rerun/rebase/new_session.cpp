@@ -4,6 +4,7 @@
 #include "base/limits.hpp"
 #include "format/archive.hpp"
 #include "format/checkpoint.hpp"
+#include "format/first_answers.hpp"
 #include "format/stored_readings.hpp"
 #include "protocol/mark_tags.hpp"
 #include "rerun/replay/restorer.hpp"
@@ -134,6 +135,10 @@ void record_new_session(Recording& recording, const Snapshot& start, Step last,
                                {build.objects.begin(), build.objects.end()});
   format::add_objects(packed, files_read_in_set_up(recording));
   add(packed);
+  if (const BytesView answers =
+          start.first_answers ? format::after_set_up(*start.first_answers) : "";
+      !answers.empty())
+    add(format::pack_first_answers(answers, {steps.first, steps.first}));
   add(pack_checkpoint(start));
   RunPacker runs(add);
   Replay replay(recording.session(), start, steps,

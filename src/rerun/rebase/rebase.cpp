@@ -7,6 +7,7 @@
 #include "rerun/rebase/lineage.hpp"
 #include "rerun/rebase/new_session.hpp"
 #include "rerun/rebase/rename_file.hpp"
+#include "rerun/replay/first_answers.hpp"
 #include "rerun/source/transfer.hpp"
 #include "rerun/trial/patched_pair.hpp"
 #include "rerun/trial/proof.hpp"
@@ -124,6 +125,12 @@ std::optional<Accepted> try_world(const std::function<Snapshot()>& make, std::st
   } catch (const Error& error) {
     if (error.cause() != Cause::kRefused) throw;
     clause = printable(error.what()) + ".";
+  }
+  if (world && recorded.first_answers) {
+    // An engine gets what it will get in the new mark. It must play as the room did with that.
+    world->first_answers = recorded.first_answers;
+    world->own_answers = std::make_shared<const std::map<uint64_t, Bytes>>(
+        answers_to_offer(*recorded.first_answers, world->step));
   }
   if (world) {
     const PatchedStart start = occasion.start(Method::kFromStep0, recorded, *world);

@@ -41,12 +41,22 @@ std::shared_ptr<const Bytes> find_first_answers(Recording& recording,
   const auto keep = [&](format::Object object) { objects.emplace(object.id(), object); };
   recording.fetch_all(std::move(wanted), keep, "the files that the room read");
 
-  format::FirstAnswerFilter filter;
-  Bytes all = filter.take_new(recording.set_up_readings());
+  Bytes history = format::history_of_set_up(recording.set_up_readings());
   const auto content_of = [&](const ObjectId& id) { return objects.at(id).content(); };
-  for (const format::Piece& piece : pieces)
-    all += filter.take_new(format::unpack_first_answers(piece, content_of));
-  return all.empty() ? nullptr : std::make_shared<const Bytes>(std::move(all));
+  for (const format::Piece& piece : pieces) {
+    history += format::unpack_first_answers(piece, content_of);
+    format::append_steps_end(history, Step(piece.steps().last()), {});  // 0.2.0 has no ends.
+  }
+  if (history == format::history_of_set_up({})) return nullptr;
+  return std::make_shared<const Bytes>(std::move(history));
+}
+
+std::map<uint64_t, Bytes> answers_to_offer(BytesView history, Step restored) {
+  format::AnswersAtStep answers = format::answers_at(history, restored);
+  std::map<uint64_t, Bytes> offers;
+  offers[game::kAnyAsker] = std::move(answers.first);
+  if (!answers.latest.empty()) offers[game::kLoadAsker] = offers[game::kStepAsker] = answers.latest;
+  return offers;
 }
 
 // Rule 20: outside a static's initialiser and load(), a patch may mean to read the file as it is
@@ -54,10 +64,16 @@ std::shared_ptr<const Bytes> find_first_answers(Recording& recording,
 void note_what_statics_ask(Snapshot& snapshot, const format::SessionInfo& session, Step last,
                            const PlayerOptions& player) {
   auto asked = std::make_shared<std::map<game::Asker, Bytes>>();
-  find_what_is_asked_again(snapshot, session, last, player,
-                           [&](Step, game::Asker asker, const Bytes& readings) {
-                             if (asker != game::kStepAsker) (*asked)[asker] += readings;
-                           });
+  std::set<std::string, std::less<>> unkept;
+  if (snapshot.first_answers)
+    unkept = format::answers_at(*snapshot.first_answers, snapshot.step).unkept_paths;
+  const auto take = [&](Step, game::Asker asker, const Bytes& readings) {
+    for (const Reading& reading : unpack_readings(readings)) {
+      const bool may_be_stale = asker == game::kLoadAsker && unkept.contains(reading.path);
+      if (asker != game::kStepAsker && !may_be_stale) append_reading((*asked)[asker], reading);
+    }
+  };
+  find_what_is_asked_again(snapshot, session, last, player, take);
   snapshot.own_answers = std::move(asked);
 }
 

@@ -5,10 +5,12 @@
 
 namespace tickrec::rerun {
 
-// All that the room had by `last`, or by the end of a mark's window that reaches further. Null if
-// it had none, or `first_played` is not a step of such an engine.
+// The history of answers up to `last`, or to the end of a mark's window that reaches further. Null
+// if it is empty, or `first_played` is not a step of such an engine.
 std::shared_ptr<const Bytes> find_first_answers(Recording& recording,
                                                 const StepRecord& first_played, Step last);
+// What the recorded build may have of that, by game::Asker.
+std::map<uint64_t, Bytes> answers_to_offer(BytesView history, Step restored);
 
 // These two play the snapshot to `last`, to see what it asks again.
 // Sets its `own_answers`, so that a patch's statics get what the same statics got here.

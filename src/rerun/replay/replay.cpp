@@ -34,7 +34,7 @@ Replay::Replay(Recording& recording, StepRange steps, const ReplayOptions& optio
       ordered_(step_),
       is_a_servers_(server_wire::Config::is_a_servers(session_.config())) {
   if (library != nullptr) opening_.library = *library;
-  if (!at_end()) first_answers_ = find_first_answers(recording, next_record(), steps.last);
+  first_answers_ = find_first_answers(recording, at_end() ? record() : next_record(), steps.last);
   resume();
   if (record().hash && *record().hash != StateHash{answer_.hash()}) {
     fail(Cause::kDamaged, "the checkpoint of step {} does not have that step's hash", step_);
@@ -97,9 +97,12 @@ void Replay::offer_first_answers() {
     order.set_asker(asker);
     player_->send(order);
   };
-  if (!options_.player.is_patch && first_answers_) return offer(game::kAnyAsker, *first_answers_);
-  if (!own_answers_) return;
-  for (const auto& [asker, readings] : *own_answers_) offer(asker, readings);
+  if (!options_.player.is_patch && first_answers_) {
+    for (const auto& [asker, readings] : answers_to_offer(*first_answers_, step_))
+      offer(asker, readings);
+  } else if (own_answers_) {
+    for (const auto& [asker, readings] : *own_answers_) offer(asker, readings);
+  }
 }
 
 void Replay::resume(std::map<uint64_t, Bytes> changes) {

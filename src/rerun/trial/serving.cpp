@@ -6,6 +6,8 @@
 #include "base/files.hpp"
 #include "base/process.hpp"
 #include "base/readings.hpp"
+#include "format/first_answers.hpp"
+#include "game/io/game_io.hpp"
 #include "rerun/replay/first_answers.hpp"
 #include "sdk/room/resume.hpp"
 
@@ -58,6 +60,20 @@ class LastingFiles {
   pid_t pid_ = 0;
 };
 
+// A live engine reads the disk, but its statics must not draw anew. A served one has only the mark.
+// No verdict rests on a served patch, so it may have all that the original may.
+Bytes offers_for(const Snapshot& engine, bool is_taken_over) {
+  Bytes offers;
+  if (is_taken_over) {
+    game::append_offer(offers, game::kAnyAsker,
+                       format::draws_until(*engine.first_answers, engine.step));
+  } else {
+    for (const auto& [asker, readings] : answers_to_offer(*engine.first_answers, engine.step))
+      game::append_offer(offers, asker, readings);
+  }
+  return offers;
+}
+
 }  // namespace
 
 std::string prepare_resume(Recording& recording, const Trial& trial, const PatchRun* patch,
@@ -75,17 +91,24 @@ std::string prepare_resume(Recording& recording, const Trial& trial, const Patch
                           .map_name = session.map(),
                           .take_over = serving == Serving::kTakeOver};
   LogCursor log_cursor = restored.log_cursor();
-  if (!point.take_over && patch == nullptr && restored.program().definition().owns_its_memory) {
+  Bytes offers;
+  if (restored.program().definition().owns_its_memory) {
     Snapshot served = replay->snapshot();
-    log_what_is_asked_again(served, session, trial.steps.last, trial.player);
-    log_cursor = std::move(served.log_cursor);
+    if (patch != nullptr && !served.first_answers)
+      served.first_answers = find_first_answers(recording, replay->record(), trial.steps.last);
+    if (served.first_answers) offers = offers_for(served, point.take_over);
+    if (!point.take_over && patch == nullptr) {  // For an SDK of 0.2.0.
+      log_what_is_asked_again(served, session, trial.steps.last, trial.player);
+      log_cursor = std::move(served.log_cursor);
+    }
   }
   if (point.take_over) {
     point.age_us = age_us_in(log_cursor.at(point.step).readings);
     point.readings = log_cursor.at(point.step).readings;
     for (const Reading& reading : unpack_readings(session.set_up_readings())) {
-      if (reading.kind == ReadingKind::kStartFolder)
-        point.start_folders.emplace_back(reading.answer);
+      if (reading.kind != ReadingKind::kStartFolder) continue;
+      point.start_folders.emplace_back(reading.answer);
+      append_reading(point.readings, reading);
     }
   }
   for (Step step = point.step + 1; !point.take_over && step <= trial.steps.last; ++step) {
@@ -93,6 +116,7 @@ std::string prepare_resume(Recording& recording, const Trial& trial, const Patch
     if (patch != nullptr) point.replay.back().hash.reset();
     log_cursor.forget_before(step);
   }
+  (point.replay.empty() ? point.readings : point.replay.front().readings) += offers;
   return files.fill(LastingFiles::kResume, encode(point));
 }
 

@@ -137,7 +137,7 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
   game::Outgoing outgoing;
   if (const std::string world_file = text_of(options.world_file); !world_file.empty()) {
     memory_.emplace(restored_world(world_file, game_));
-    game_.resume();
+    resume(options.recording == TICKREC_RECORD ? &recording.set_up_readings : nullptr);
     if (replay() == nullptr) game_.require_no_file_in_use();
   } else {
     outgoing =
@@ -176,8 +176,11 @@ void LiveRoom::note_start_folders(Bytes& readings) {
     std::error_code removed;
     if (const auto own = std::filesystem::current_path(removed); !removed) folders.push_back(own);
   }
-  for (const std::string& folder : folders)
-    append_reading(readings, {.kind = ReadingKind::kStartFolder, .answer = folder});
+  for (const std::string& folder : folders) {
+    append_reading(readings, {.kind = ReadingKind::kStartFolder,
+                              .number = game_.io().keeps_folders_apart() ? kKeptFoldersApart : 0,
+                              .answer = folder});
+  }
 }
 
 // Past their limit the rest are left out, and a patch's verdict is then inconclusive.
@@ -197,6 +200,23 @@ game::Outgoing LiveRoom::create(const shared_memory::SessionStart& start, Bytes*
   if (readings != nullptr) format::append_create_time(*readings, std::chrono::microseconds(spent));
   if (follow_growth()) memory_->collapse();
   return outgoing;
+}
+
+// What an engine's load() reads is the set-up of a live room, and comes from a served one's mark.
+void LiveRoom::resume(Bytes* readings) {
+  game::GameIo& io = game_.io();
+  if (!game_.owns_its_memory() || !game_.takes_readings()) return game_.resume();
+  if (replay() != nullptr) {
+    io.begin_recorded({});
+    io.take_offers(replay()->readings());
+    return game_.resume();
+  }
+  if (readings != nullptr) io.log_to(*readings, limits::kSetUpReadingBytes);
+  io.begin_live(opened_);
+  if (resume_) io.take_offers(resume_->readings());
+  game_.resume();
+  io.end_step();
+  io.log_to(game::GameIo::Log());
 }
 
 // The time of day follows the steady clock, so that neither goes back.

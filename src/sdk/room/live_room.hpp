@@ -44,6 +44,7 @@ class LiveRoom {
   void require_own() const;
   // `readings` may be null.
   game::Outgoing create(const shared_memory::SessionStart& start, Bytes* readings);
+  void resume(Bytes* readings);
   ClockTimes now() const;
   void note_start_folders(Bytes& readings);
   void prepare_buffers();

@@ -49,7 +49,10 @@ class Resume {
   bool is_replay() const { return !point_.take_over; }
   std::optional<int64_t> age_us() const { return point_.age_us; }
   const std::vector<std::string>& start_folders() const { return point_.start_folders; }
-  BytesView readings() const { return point_.readings; }
+  // Those of the world's step, or of the first to be replayed. They have any offers of answers.
+  BytesView readings() const {
+    return point_.replay.empty() ? point_.readings : point_.replay.front().readings;
+  }
   uint64_t steps_left() const { return point_.replay.size() - played_; }
   // Throws kRefused after the last step, and once a step has come out unlike the live one.
   const StepRecord& next_record();

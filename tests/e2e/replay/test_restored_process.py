@@ -137,7 +137,7 @@ def test_so_has_a_short_one_what_set_up_read_and_what_a_flag_guards(shop):
 
 
 def test_one_that_asks_for_too_much_is_played_from_step_0(shop):
-    (shop.folder / "world").write_text("abcde" * 7_000_000)
+    (shop.folder / "world").write_text("abcde" * 14_000_000)
     source = engine("", """
         static char bytes[1 << 20];
         static int size = [] {

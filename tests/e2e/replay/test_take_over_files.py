@@ -422,13 +422,21 @@ def test_a_take_over_may_return_to_an_earlier_ones_folder(shop, monkeypatch, fir
     pytest.param(
         'put("../a")', 'std::error_code bad; fs::canonical("../a", bad); say(bad ? "no" : "bold")',
         marks=TWO_FOLDERS),
-    pytest.param(f'put({ELSEWHERE} / "b"), home = fs::current_path(), chdir(({ELSEWHERE}).c_str())',
-                 'std::ofstream("a") << "bold"; put(home + "/a"), say(all("a"))',
-                 marks=TWO_FOLDERS)],
+    (f'put({ELSEWHERE} / "b"), home = fs::current_path(), chdir(({ELSEWHERE}).c_str())',
+     'std::ofstream("a") << "bold"; put(home + "/a"), say(all("a"))'),
+    (f'home = {ELSEWHERE}, put(home + "/b"), setenv("DATA", home.c_str(), 1)',
+     'std::ofstream(home + "/a") << "bold"; put("data/a"), say(all(home + "/a"))')],
     ids=["hard_link", "truncated_link", "removed", "replaced", "namesakes", "above", "above_whole",
-         "new_above", "new_whole", "canonical", "new_namesakes"])
+         "new_above", "new_whole", "canonical", "new_namesakes", "variable"])
 def test_a_copy_is_the_same_file_by_every_name(shop, monkeypatch, first, later):
     assert found_after_taking_over(shop, monkeypatch, '""', first, later) == "bold"
+
+
+def test_new_namesakes_stay_apart_in_a_second_take_over(shop, monkeypatch):
+    first = f'put({ELSEWHERE} / "b"), home = fs::current_path(), chdir(({ELSEWHERE}).c_str())'
+    assert found_after_taking_over(
+        shop, monkeypatch, '""', first, 'std::ofstream("a") << "bold"; put(home + "/a")',
+        last='say(all("a"), all(home + "/a"))') == "boldgold"
 
 
 def test_a_reader_follows_its_file_whatever_the_working_folder(shop, monkeypatch):

@@ -1,0 +1,140 @@
+"""A restored engine that owns its memory gets again what the room read or drew."""
+import pytest
+
+from harness import BIN
+from workshop import Workshop, edited, engine
+
+FILES = """#include <cstdio>
+    #include <cstdlib>
+    int byte_at(const char* path, long offset = 0) {
+      FILE* file = fopen(path, "r");
+      if (file == nullptr) return -1;
+      fseek(file, offset, SEEK_SET);
+      const int byte = getc(file);
+      return fclose(file), byte;
+    }
+    void put(const char* path, char byte) {
+      FILE* file = fopen(path, "w");
+      putc(byte, file), fclose(file);
+    }
+"""
+# What a step does in order to fill the cache, and what load() does.
+CACHES = {
+    "second_level_of_a_pack": ('if (n == 1 || n == 9) cache = byte_at("pack", n * 50000);',
+                               'byte_at("pack", 450000)'),
+    "edited_file": ("""if (n == 5) put("rules", 'b');
+                       if (n == 1 || n == 9) cache = byte_at("rules");""", 'byte_at("rules")'),
+    "own_file": ("""if (n == 1) put("own", 'c'), cache = byte_at("own");""", 'byte_at("own")'),
+    "variable": ('if (n == 1) cache = *getenv("SPEED");', '*getenv("SPEED")')}
+STATIC = 'static const int speed = byte_at("rules"); drops = {speed * int(n)};'
+
+
+@pytest.fixture
+def shop(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "pack").write_text("x" * 300_000 + "y" * 300_000)
+    (tmp_path / "rules").write_text("a")
+    return Workshop(tmp_path)
+
+
+def build(shop, source):
+    return shop.build(source, options=["--tickrec-own-memory"])
+
+
+def play(shop, source):
+    return shop.play(build(shop, source), 100, lead=50)
+
+
+def cached(fill, refill, use="drops = {cache};"):
+    return edited(engine("int cache = 0;", fill + use, FILES), "return loaded;",
+                  f"if (!bytes.empty()) loaded->cache = {refill}; return loaded;")
+
+
+def run_server(shop, file, game, *flags, steps=40):
+    """Returns the new session's folder."""
+    shop.tickrec("rerun", file, *flags, "--trust", "--", BIN / "duel-server", game, "",
+                 folder := shop.new_folder(), steps)
+    return folder
+
+
+@pytest.mark.parametrize("cache", CACHES)
+def test_load_reads_what_the_room_last_read(shop, cache):
+    shop.env["SPEED"] = "4"
+    file = play(shop, cached(*CACHES[cache]))
+    del shop.env["SPEED"]
+    shop.tickrec("inspect", file)
+
+
+def test_a_static_keeps_what_it_read_before_the_file_changed(shop):
+    step = STATIC + """if (n == 5) put("rules", 'b'); if (n == 9) byte_at("rules");"""
+    shop.tickrec("inspect", play(shop, engine("", step, FILES)))
+
+
+@pytest.mark.parametrize("fill", [
+    CACHES["edited_file"][0],
+    """if (n < 90) put("rules", n < 89 ? char(n) + 100 : 'b'), cache = byte_at("rules");"""],
+    ids=["once", "too_often_to_keep"])
+def test_a_patch_that_starts_to_use_an_edited_file_differs(shop, fill):
+    """The file had 'a' at first, and has 'b' now."""
+    source = cached('if (n == 1) byte_at("rules");' + fill, 'byte_at("rules")', "drops = {1};")
+    file = shop.play(build(shop, source), 200, lead=50)
+    for text, verdicts in (("b", ["differs"]), ("a", ["identical", "equivalent"])):
+        patch = build(shop, edited(source, "{1}", f"{{1 + (n > 180 && cache == '{text}')}}"))
+        assert shop.json("rerun", file, "--build", patch, code=None)["verdict"] in verdicts
+
+
+@pytest.mark.parametrize("source", [
+    cached('if (n == 1) cache = byte_at("rules");', 'byte_at("rules")'), engine("", STATIC, FILES)],
+    ids=["load", "static"])
+def test_an_engine_that_read_a_file_can_be_taken_over_and_served(shop, tmp_path, source):
+    game = build(shop, source)
+    file = shop.play(game, 100, lead=50)
+    later, = run_server(shop, file, game, "--take-over").glob("*.tickrec")
+    (tmp_path / "rules").unlink()
+    assert shop.json("rerun", later)["verdict"] == "identical"
+    run_server(shop, file, game, "--serve")
+    patch = build(shop, edited(source, "drops = {", "if (n < 999) drops = {"))
+    run_server(shop, file, game, "--serve", "--build", patch)
+
+
+@pytest.mark.parametrize("draw", ["rand()", "arc4random()"])
+def test_a_take_over_keeps_the_random_numbers_of_statics(shop, draw):
+    game = build(shop, engine("", f"""static const int salt = {draw};
+        if (drops.empty()) drops = {{salt}};
+        if (drops[0] != salt) tickrec_fail("another salt");""", FILES))
+    file = shop.play(game, 100, lead=50)
+    for _ in range(2):
+        file, = run_server(shop, file, game, "--take-over").glob("*.tickrec")
+        assert shop.json("rerun", file)["verdict"] == "identical"
+
+
+def test_an_engine_whose_static_read_a_file_can_be_rebased(shop, tmp_path):
+    source = engine("", STATIC, FILES)
+    later = build(shop, edited(source, "drops = {", "if (n < 999) drops = {"))
+    shop.tickrec("rebase", play(shop, source), "--build", later, "-o", tmp_path / "new.tickrec")
+    assert shop.json("rerun", tmp_path / "new.tickrec")["verdict"] == "identical"
+
+
+@pytest.mark.parametrize("scope, draws", [("tickrec::OutsideWorld outside;", 0), ("", 1)],
+                         ids=["outside", "inside"])
+def test_a_thread_is_outside_the_world_if_it_started_in_a_scope(shop, scope, draws):
+    """It draws while the step waits in no scope."""
+    play(shop, engine("", f"""
+        std::atomic<bool> may_draw = false;
+        std::thread thread;
+        srand(1), rand();
+        const int second = rand();
+        srand(1);
+        {{ {scope} thread = std::thread([&] {{ may_draw.wait(false), rand(); }}); }}
+        may_draw = true, may_draw.notify_one(), thread.join();
+        if ((rand() == second) != {draws}) tickrec_fail("it is on the wrong side");""",
+                      "#include <atomic>\n#include <cstdlib>\n#include <thread>\n"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_global_may_be_made_from_a_variable(shop):
+    shop.env["SPEED"] = "4"
+    file = play(shop, engine("", "drops = {speed};",
+                             FILES + 'const int speed = getenv("SPEED") != nullptr;'))
+    del shop.env["SPEED"]
+    shop.tickrec("rerun", file)
