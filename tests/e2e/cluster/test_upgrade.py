@@ -1,6 +1,7 @@
 """A running cluster of the last release is upgraded one server at a time, under load.
 
-TICKREC_TEST_OLD_BUILD names a build of that release. test_stored_folder.py needs none.
+TICKREC_TEST_OLD_BUILD names a build of that release, which `./run test` makes.
+test_stored_folder.py needs none.
 """
 import itertools
 import json
