@@ -107,9 +107,8 @@ struct Backup {
       back_up(marks, folder, jobs, counts);
     }
     released += set_released_aside(context, folder);
-    const bool is_confirmed = back_up_revocations(cluster_of(context), folder,
-                                                  context.settings().credentials.authority) &&
-                              is_list_confirmed;
+    const bool is_confirmed =
+        back_up_revocations(cluster_of(context), folder, context.settings()) && is_list_confirmed;
     find_incomplete_marks(folder, Shelf::kMarks, jobs);
     if (prunes && is_confirmed && jobs.problems.empty()) pruned += prune(folder, jobs);
     find_incomplete_marks(folder, Shelf::kReleased, jobs);
@@ -125,7 +124,8 @@ struct Backup {
     if (const size_t left = folder.marks(Shelf::kReleased).size(); prunes && left > 0)
       sentences += fmt::format(" Left in released/, with no release confirmed: {}.", left);
     if (!is_confirmed)
-      sentences += "\nThe ledger is out of reach, so new marks and edits may be missing.";
+      sentences +=
+          "\nThe ledger is out of reach, so new marks, edits and revocations may be missing.";
     const Exit exit = report(context,
                              {{"marks", total},
                               {"added", counts.added.load()},
@@ -171,7 +171,7 @@ struct Recover {
     context.ask(protocol::GetVersion());  // Or each mark would wait for gateways that are down.
     // First, so that no revoked token can reach a mark.
     try {
-      restore_revocations(cluster_of(context), folder, context.settings().credentials.authority);
+      restore_revocations(cluster_of(context), folder, context.settings());
     } catch (const Error& error) {
       fail(error.cause(), "no mark was recovered, since the backup's revocations were not: {}",
            error.what());

@@ -1,1 +1,1 @@
-tickrec_library(backup LINKS tickrec_rerun)
+tickrec_library(backup LINKS tickrec_rerun tickrec_ledger)

@@ -113,7 +113,8 @@ class Restorer {
     request.set_mark(mark_.hex());
     request.set_nonce(nonce_to_restore(mark_, copy_.edits));
     for (const auto& [key, value] : latest_values(copy_.edits)) {
-      if (value == before[key] || !is_newer_in_backup(key, copy_.edits, there)) continue;
+      // Even a value that the cluster shows already: only its edit says how recent that is.
+      if (!is_newer_in_backup(key, copy_.edits, there)) continue;
       (*request.mutable_facts())[key] = value;
       (*request.mutable_was())[key] = before[key];
     }

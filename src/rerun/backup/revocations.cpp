@@ -6,6 +6,7 @@
 #include "base/files.hpp"
 #include "base/json.hpp"
 #include "base/text.hpp"
+#include "ledger/rows.hpp"
 #include "os/signing.hpp"
 
 namespace tickrec::rerun {
@@ -17,7 +18,8 @@ struct Revoked {
   bool operator==(const Revoked&) const = default;
 };
 
-std::filesystem::path file_for(const BackupFolder& folder, const std::string& authority) {
+std::filesystem::path file_for(const BackupFolder& folder, const protocol::Settings& settings) {
+  const std::string& authority = settings.credentials.authority;
   return folder.path() /
          fmt::format("revoked-{}.json", to_hex(os::certificate_digest(authority).substr(0, 8)));
 }
@@ -31,11 +33,41 @@ Revoked read(const std::filesystem::path& file) try {
        printable(file.native()));
 }
 
-// Returns whether the ledger confirmed them.
-bool add_those_of(const Cluster& cluster, Revoked& revoked) {
+// The keys of the ledger's rows under `rows`, without that. Nothing unless it confirms them.
+std::optional<std::vector<Bytes>> read_keys(const Cluster& cluster,
+                                            const protocol::Settings& settings, BytesView rows) {
+  protocol::Gateways recorders(cluster.real.host(), settings.recorders);
+  protocol::ReadLedger question;
+  protocol::ReadLedger::Range& range = *question.add_ranges();
+  range.set_first(Bytes(rows));
+  range.set_end(ledger::end_of(range.first()));
+  for (std::vector<Bytes> keys;;) {
+    auto read = cluster.real.run(os::attempt(recorders.call(question)));
+    if (!read || !read->confirmed()) return std::nullopt;
+    if (read->rows().empty()) return keys;
+    for (const protocol::LedgerRow& row : read->rows())
+      keys.push_back(row.key().substr(rows.size()));
+    range.set_first(read->rows().rbegin()->key() + '\0');
+  }
+}
+
+bool add_the_ledgers(const Cluster& cluster, const protocol::Settings& settings, Revoked& revoked) {
+  const auto tokens = read_keys(cluster, settings, ledger::kTokenRows);
+  const auto certificates =
+      tokens ? read_keys(cluster, settings, ledger::kCertificateRows) : tokens;
+  if (!certificates) return false;
+  revoked.tokens.insert(tokens->begin(), tokens->end());
+  for (const Bytes& certificate : *certificates) revoked.certificates.insert(to_hex(certificate));
+  return true;
+}
+
+// Returns whether the ledger confirmed them. A gateway of 0.2.0 does not list them, so recorders
+// are then asked.
+bool add_those_of(const Cluster& cluster, const protocol::Settings& settings, Revoked& revoked) {
   protocol::GetVersion request;
   request.set_with_revocations(true);
   const auto reply = cluster.real.run(cluster.gateways.call(request));
+  if (!reply.has_revocations()) return add_the_ledgers(cluster, settings, revoked);
   revoked.tokens.insert(reply.revocations().tokens().begin(), reply.revocations().tokens().end());
   for (const Bytes& certificate : reply.revocations().certificates())
     revoked.certificates.insert(to_hex(certificate));
@@ -45,22 +77,22 @@ bool add_those_of(const Cluster& cluster, Revoked& revoked) {
 }  // namespace
 
 bool back_up_revocations(const Cluster& cluster, const BackupFolder& folder,
-                         const std::string& authority) {
-  const std::filesystem::path file = file_for(folder, authority);
+                         const protocol::Settings& settings) {
+  const std::filesystem::path file = file_for(folder, settings);
   const Revoked earlier = read(file);
   Revoked all = earlier;
-  const bool is_confirmed = add_those_of(cluster, all);
+  const bool is_confirmed = add_those_of(cluster, settings, all);
   if (all != earlier)
     write_file(file, to_line({{"tokens", all.tokens}, {"certificates", all.certificates}}), 0600);
   return is_confirmed;
 }
 
 void restore_revocations(const Cluster& cluster, const BackupFolder& folder,
-                         const std::string& authority) {
-  const Revoked wanted = read(file_for(folder, authority));
+                         const protocol::Settings& settings) {
+  const Revoked wanted = read(file_for(folder, settings));
   if (wanted.tokens.empty()) return;
   Revoked there;
-  add_those_of(cluster, there);
+  add_those_of(cluster, settings, there);
   const auto revoke = [&](const std::string& token, const std::string& certificate) {
     protocol::RevokeToken request;
     request.set_token_id(token);

@@ -343,3 +343,15 @@ def test_a_wrong_or_busy_folder_is_left_alone(make_small, folder):
     with open(folder / "tickrec-backup-1") as label:
         fcntl.flock(label, fcntl.LOCK_SH)
         assert "is using" in cluster.tickrec("backup", folder, code=REFUSED).stderr
+
+
+def test_an_older_backup_revives_no_value_that_a_newer_one_has_left_behind(make_small, tmp_path):
+    old, new = make_small(), make_small()
+    mark, = record(old, 100)
+    for name, owner, status in ("first", "", "open"), ("second", "ana", "ignored"), ("last", "", "open"):
+        old.tickrec("edit", mark, "--owner", owner, "--status", status)
+        back_up(old, tmp_path / name)
+    for name in "first", "last", "second":
+        recover(new, tmp_path / name)
+    assert listed(new)[mark]["facts"] == {"status": "open"}
+    assert counts(recover(new, tmp_path / "last")) == {"present": 1}

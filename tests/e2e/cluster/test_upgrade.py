@@ -122,3 +122,17 @@ def test_every_change_arrives_in_the_ledger_and_presses_and_reruns_go_on(tmp_pat
             if recorder["draining"]] == ["recorder-3"]
     cluster.tickrec("release", kept)
     assert json.loads(cluster.tickrec("release", "--undo", kept, "--json").stdout)["restored"]
+
+
+def test_a_backup_through_an_old_gateway_has_the_revocations(tmp_path, request):
+    cluster = Cluster(tmp_path / "cluster", recorders=3, gateways=1)
+    request.addfinalizer(cluster.close)
+    for server in cluster.init().servers.values():
+        server.arguments[0] = str(OLD_BIN / "tickrec")
+        server.start()
+    cluster.wait_for_ledger()
+    token = "ab" * 10
+    cluster.tickrec("revoke", token)
+    cluster.tickrec("backup", tmp_path / "backup")
+    [file] = (tmp_path / "backup").glob("revoked-*.json")
+    assert json.loads(file.read_text())["tokens"] == [token]
