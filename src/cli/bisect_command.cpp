@@ -19,14 +19,15 @@ constexpr off_t kShownOutputBytes = 2000;
 
 std::atomic<bool> is_asked_to_stop;
 
-// The work tree must be put back before the command ends. A second signal ends it at once.
+// The build is ended and the work tree put back before the command ends. A second Ctrl-C ends it at
+// once. The others may repeat by themselves, as when a terminal closes.
 void put_off_stop_signals() {
-  for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
+  for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGQUIT}) {
     struct sigaction action = {};
     sigaction(number, nullptr, &action);
     if (action.sa_handler == SIG_IGN) continue;
     action.sa_handler = [](int /*number*/) { is_asked_to_stop = true; };
-    action.sa_flags = static_cast<int>(SA_RESTART | SA_RESETHAND);
+    action.sa_flags = static_cast<int>(SA_RESTART | (number == SIGINT ? SA_RESETHAND : 0));
     sigaction(number, &action, nullptr);
   }
 }
@@ -67,23 +68,29 @@ Json json_of(const rerun::Commit& commit) {
   return {{"commit", commit.id}, {"subject", commit.subject}, {"author", commit.author}};
 }
 
-Json json_of(const rerun::Bisection& result) {
+Json json_of(const std::vector<rerun::TriedCommit>& tried) {
   using Seconds = std::chrono::duration<double>;
-  Json json{{"first_bad", result.first_bad ? json_of(*result.first_bad) : Json()},
-            {"symptom", result.symptom ? Json(name_of(*result.symptom)) : Json()},
-            {"reason", result.reason},
-            {"caveats", result.caveats},
-            {"suspects", Json::array()},
-            {"tried", Json::array()}};
-  for (const rerun::Commit& commit : result.suspects) json["suspects"].push_back(json_of(commit));
-  for (const rerun::TriedCommit& one : result.tried) {
-    Json& row = json["tried"].emplace_back(json_of(one.commit));
+  Json rows = Json::array();
+  for (const rerun::TriedCommit& one : tried) {
+    Json& row = rows.emplace_back(json_of(one.commit));
     row.update({{"outcome", name_of(one.finding.outcome)},
                 {"reason", one.finding.reason},
                 {"method", one.method.empty() ? Json() : Json(one.method)},
                 {"build_seconds", Seconds(one.build_time).count()},
                 {"play_seconds", Seconds(one.play_time).count()}});
   }
+  return rows;
+}
+
+Json json_of(const rerun::Bisection& result) {
+  Json json{{"first_bad", result.first_bad ? json_of(*result.first_bad) : Json()},
+            {"symptom", result.symptom ? Json(name_of(*result.symptom)) : Json()},
+            {"reason", result.reason},
+            {"caveats", result.caveats},
+            {"suspects", Json::array()},
+            {"tried", json_of(result.tried)},
+            {"confirmations", json_of(result.confirmations)}};
+  for (const rerun::Commit& commit : result.suspects) json["suspects"].push_back(json_of(commit));
   return json;
 }
 
@@ -136,7 +143,10 @@ struct Bisect {
       stop_if_asked();
       if (context.json()) return;
       fmt::print("{:8}{}\n{:8}{}{}\n", name_of(one.finding.outcome), line_of(one.commit), "",
-                 one.method == "converted" ? "Its world was converted. " : "", one.finding.reason);
+                 one.is_confirmation         ? "From step 0: "
+                 : one.method == "converted" ? "Its world was converted. "
+                                             : "",
+                 one.finding.reason);
       Context::flush();
     };
     put_off_stop_signals();
@@ -144,6 +154,7 @@ struct Bisect {
         rerun::bisect({*recording, trial, renames}, {good, bad, build_commit, tell});
     Context::progress("");
     context.json() ? Context::print(json_of(result)) : fmt::print("{}", text_of(result));
+    if (!result.is_put_back) return Exit::kCouldNotRun;
     return result.first_bad ? Exit::kOk : Exit::kInconclusive;
   }
 };

@@ -12,13 +12,15 @@ bool is_the_commits_fault(const Error& error) {
          dynamic_cast<const GameDidNotStart*>(&error) != nullptr;
 }
 
+// One search, in which every commit plays the same steps.
 class Search {
  public:
-  Search(WindowPlays plays, const BisectOptions& options)
-      : plays_(std::move(plays)), options_(options) {}
+  Search(WindowPlays plays, const BisectOptions& options, WorkTree& tree)
+      : plays_(std::move(plays)), options_(options), tree_(tree) {}
 
   Bisection run() && {
     if (try_ends() && narrow()) examine_last_bad();
+    if (result_.first_bad && plays_.steps().first != Step(0)) confirm();
     return std::move(result_);
   }
 
@@ -33,10 +35,11 @@ class Search {
   bool try_ends() {
     const Commit good = tree_.find(options_.good), bad = tree_.find(options_.bad);
     if (good.id == bad.id || !tree_.between({bad.id}, good.id).empty()) {
-      fail(Cause::kInvalid, "--good must be an ancestor of --bad, and {} is none of {}",
-           printable(options_.good), printable(options_.bad));
+      fail(Cause::kInvalid, "--good must be an ancestor of --bad, and {} is none of {}{}",
+           printable(options_.good), printable(options_.bad),
+           tree_.is_shallow() ? " in this shallow clone; try `git fetch --unshallow`" : "");
     }
-    if (const auto outcome = try_commit(bad); outcome != kBad) {
+    if (const auto outcome = outcome_of(bad.id); outcome != kBad) {
       result_.reason = outcome == kGood ? "The bad commit does not show the bug in these steps."
                                         : "The bad commit could not be judged.";
       return false;
@@ -50,7 +53,7 @@ class Search {
       return false;
     }
     const Bytes bad_library = bad_.library;
-    const auto outcome = try_commit(good);
+    const auto outcome = outcome_of(good.id);
     if (outcome == kSkipped) {
       result_.reason = "The good commit could not be judged.";
     } else if (outcome == kBad && bad_.library == bad_library) {
@@ -89,9 +92,14 @@ class Search {
   void examine_last_bad() {
     const Built culprit = bad_;
     for (const std::string& id : culprit.commit.parents) {
-      const auto id_of = [](const TriedCommit& one) { return one.commit.id; };
-      const Commit parent = tree_.find(id);
-      if (std::ranges::count(result_.tried, id, id_of) == 0 && try_commit(parent) == kBad) {
+      const auto outcome = tree_.has(id) ? outcome_of(id) : kSkipped;
+      const Commit parent{id};
+      if (outcome != kGood && culprit.commit.is_edge_of_clone) {
+        result_.reason = fmt::format(
+            "This clone is shallow, and its history ends at {}, which is bad. Run `git fetch "
+            "--unshallow`, and try again.",
+            culprit.commit.short_id());
+      } else if (outcome == kBad) {
         result_.reason = fmt::format("The bug comes and goes: {} is bad, and a later one is good.",
                                      parent.short_id());
       } else if (good_.contains(id)) {
@@ -106,6 +114,52 @@ class Search {
           fmt::format("In its converted world, {}. If that matters, add --from 0.", clause));
     }
     result_.first_bad = culprit.commit;
+  }
+
+  void confirm() {
+    const Step first = plays_.steps().first;
+    std::optional<WindowPlays> whole =
+        plays_.is_first_step_chosen() ? std::nullopt : plays_.from_step_0();
+    if (!whole) {
+      return result_.caveats.push_back(fmt::format(
+          "The steps before {} {}, so a commit that does its harm there cannot be seen.", first,
+          plays_.is_first_step_chosen() ? "were not played" : "are not kept"));
+    }
+    Search again(*std::move(whole), options_, tree_);
+    again.is_confirmation_ = true;
+    again.result_.symptom = result_.symptom;
+    again.libraries_.emplace(bad_.commit.id, bad_.library);
+    for (const auto& [id, built] : good_) again.libraries_.emplace(id, built.library);
+    const Commit culprit = *result_.first_bad;
+    const auto outcome = again.try_commit(culprit);
+    const bool is_contradicted =
+        outcome == kGood || std::ranges::any_of(culprit.parents, [&](const std::string& id) {
+          return good_.contains(id) && again.outcome_of(id) == kBad;
+        });
+    const bool tells_ends_apart = is_contradicted && again.try_ends();
+    if (tells_ends_apart && again.narrow()) again.result_.suspects = {again.bad_.commit};
+    result_.confirmations = again.result_.tried;
+    std::erase_if(again.result_.suspects, [&](const Commit& one) { return one.id == culprit.id; });
+    if (!again.result_.suspects.empty()) return name_neither(again.result_.suspects);
+    if (!tells_ends_apart && (is_contradicted || outcome == kSkipped)) {
+      result_.caveats.push_back(fmt::format(
+          "Plays from step 0 do not tell good commits from bad, so this rests on the recorded "
+          "world of step {}.",
+          first));
+    }
+  }
+
+  // Nothing says whether one brought the bug and the other the occasion for it, or the reverse.
+  void name_neither(const std::vector<Commit>& from_step_0) {
+    const Commit on_window = *std::exchange(result_.first_bad, {});
+    result_.reason = fmt::format(
+        "On the recorded world of step {}, {} is the first to show the bug. With --from 0, where "
+        "each commit makes its own world, {} is. It is one of these:",
+        plays_.steps().first, on_window.short_id(),
+        from_step_0.size() == 1 ? from_step_0[0].short_id() : "another");
+    result_.suspects = from_step_0;
+    result_.suspects.push_back(on_window);
+    result_.caveats.clear();
   }
 
   // Only if both play from the same bytes is the commit sure to be what tells them apart.
@@ -135,9 +189,16 @@ class Search {
     }
   }
 
+  Finding::Outcome outcome_of(const std::string& id) {
+    const auto earlier =
+        std::ranges::find(result_.tried, id, [](const TriedCommit& one) { return one.commit.id; });
+    return earlier != result_.tried.end() ? earlier->finding.outcome : try_commit(tree_.find(id));
+  }
+
   Finding::Outcome try_commit(const Commit& commit) {
-    tree_.check_out(commit);
-    TriedCommit tried{commit};
+    const auto library = libraries_.extract(commit.id);
+    if (!library) tree_.check_out(commit);
+    TriedCommit tried{.commit = commit, .is_confirmation = is_confirmation_};
     Built built{commit};
     const auto attempt = [&](os::Duration& time, std::string_view what, const auto& work) {
       const os::Time start = std::chrono::steady_clock::now();
@@ -150,7 +211,8 @@ class Search {
       time = std::chrono::steady_clock::now() - start;
       return tried.finding.reason.empty();
     };
-    if (attempt(tried.build_time, "built", [&] { built.library = options_.build(commit); }) &&
+    const auto build = [&] { built.library = library ? library.mapped() : options_.build(commit); };
+    if (attempt(tried.build_time, "built", build) &&
         attempt(tried.play_time, "tried", [&] { built.play = plays_.play(built.library); })) {
       const Report& report = built.play.report;
       if (!result_.symptom) result_.symptom = symptom_of(report);
@@ -165,7 +227,10 @@ class Search {
     }
     options_.on_tried(result_.tried.emplace_back(tried));
     if (tried.finding.outcome == kBad) {
-      bad_ = std::move(built);
+      // The ends of a confirmation are tried after commits that lie between them.
+      if (bad_.commit.id.empty() || !is_confirmation_ ||
+          !tree_.between({commit.id}, bad_.commit.id).empty())
+        bad_ = std::move(built);
     } else if (tried.finding.outcome == kGood) {
       if (built.play.converted) built.play.converted->world.reset();  // It may be large.
       good_.emplace(commit.id, std::move(built));
@@ -175,8 +240,10 @@ class Search {
 
   WindowPlays plays_;
   const BisectOptions& options_;
-  WorkTree tree_;
-  Built bad_;  // The earliest so far.
+  WorkTree& tree_;
+  bool is_confirmation_ = false;
+  std::map<std::string, Bytes> libraries_;  // That an earlier search has built, by commit.
+  Built bad_;                               // The earliest so far.
   std::map<std::string, Built> good_;
   Bisection result_;
 };
@@ -184,7 +251,10 @@ class Search {
 }  // namespace
 
 Bisection bisect(const WindowPlays& plays, const BisectOptions& options) {
-  return Search(plays, options).run();
+  WorkTree tree;
+  Bisection result = Search(plays, options, tree).run();
+  result.is_put_back = tree.put_back();
+  return result;
 }
 
 }  // namespace tickrec::rerun

@@ -12,6 +12,7 @@ struct TriedCommit {
   Finding finding;
   std::string method;  // A Method's name, or "converted". Empty if nothing was played.
   os::Duration build_time{}, play_time{};
+  bool is_confirmation = false;  // It played from step 0, to test what the window had shown.
 };
 
 struct BisectOptions {
@@ -26,13 +27,17 @@ struct BisectOptions {
 struct Bisection {
   std::optional<Symptom> symptom;
   std::vector<TriedCommit> tried;  // In order, starting with the bad end and the good one.
+  std::vector<TriedCommit> confirmations;
   std::optional<Commit> first_bad;
   std::string reason;                // Why there is none.
-  std::vector<Commit> suspects;      // If skipped commits are why: each that may be the first.
+  std::vector<Commit> suspects;      // Each that may be the first, if they are known.
   std::vector<std::string> caveats;  // What the plays of it and its parents could not show.
+  bool is_put_back = true;           // The work tree.
 };
 
 // Tries both ends, and then halves what lies between them, in the current folder's work tree.
+// The recorded world is the recorded build's work, and may frame a commit. So the commit is named
+// only if plays from step 0 point to no other.
 // Throws for trouble that is not one commit's.
 Bisection bisect(const WindowPlays& plays, const BisectOptions& options);
 

@@ -71,6 +71,15 @@ std::vector<std::string> WindowPlays::other_set_up(const WindowPlay& play) const
   });
 }
 
+std::optional<WindowPlays> WindowPlays::from_step_0() const {
+  Trial trial = trial_;
+  trial.steps.first = Step(0);
+  trial.first_step_is_chosen = true;
+  trial.recorded_start = nullptr;
+  if (!recording_.reaches(trial.steps)) return std::nullopt;
+  return WindowPlays(recording_, std::move(trial), renames_);
+}
+
 Trial WindowPlays::trial_of(const Bytes& library) const {
   Trial trial = trial_;
   trial.patched = library;

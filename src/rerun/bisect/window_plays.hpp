@@ -31,6 +31,10 @@ class WindowPlays {
   // otherwise.
   std::vector<std::string> other_set_up(const WindowPlay& play) const;
 
+  // The same from step 0, where each build makes its own world. Nothing if that step is not kept.
+  std::optional<WindowPlays> from_step_0() const;
+
+  bool is_first_step_chosen() const { return trial_.first_step_is_chosen; }
   StepRange steps() const { return trial_.steps; }
 
  private:

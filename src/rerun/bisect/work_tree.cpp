@@ -1,58 +1,50 @@
 #include "rerun/bisect/work_tree.hpp"
 
-#include <sys/mman.h>
+#include <fcntl.h>
+#include <sys/wait.h>
 
-#include <iterator>
-#include <sstream>
+#include <array>
+#include <csignal>
 
-#include "base/files.hpp"
-#include "base/process.hpp"
 #include "base/text.hpp"
+#include "rerun/bisect/git.hpp"
 
 namespace tickrec::rerun {
 namespace {
 
-std::string text_in(const Fd& file) {
-  lseek(file.get(), 0, SEEK_SET);
-  std::string text = read_to_end(file.get());
-  text.resize(text.find_last_not_of('\n') + 1);
-  return text;
-}
-
 std::string git(std::vector<std::string> arguments) {
-  const Fd output(memfd_create("git-output", MFD_CLOEXEC), "make a memory file");
-  const Fd errors(memfd_create("git-errors", MFD_CLOEXEC), "make a memory file");
-  arguments.insert(arguments.begin(), "git");
-  Process process({.arguments = arguments,
-                   .fds = {{STDOUT_FILENO, output.get()}, {STDERR_FILENO, errors.get()}},
-                   .own_session = true});  // Ctrl-C must not leave half a checkout.
-  if (!process.wait().succeeded())
-    fail(Cause::kInvalid, "git {} says: {}", arguments[1], printable(text_in(errors)));
-  return text_in(output);
+  return rerun::git(".", std::move(arguments));
 }
 
-std::vector<std::string> split(const std::string& text, char separator) {
-  std::vector<std::string> parts;
-  std::istringstream stream(text);
-  for (std::string part; std::getline(stream, part, separator);) parts.push_back(part);
-  return parts;
+bool try_to_put_back(const Checkouts& checkouts) try {
+  checkouts.put_back();
+  return true;
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "Could not go back to %s: %s\n", printable(checkouts.first()).c_str(),
+               error.what());
+  return false;
+}
+
+[[noreturn]] void guard(const Checkouts& checkouts, int lifeline) {
+  setsid();
+  dup2(lifeline, STDIN_FILENO);
+  close_range(STDERR_FILENO + 1, ~0U, 0);
+  for (char nothing = 0; read(STDIN_FILENO, &nothing, 1) < 0 && errno == EINTR;) continue;
+  _exit(try_to_put_back(checkouts) ? 0 : 1);
 }
 
 }  // namespace
 
-WorkTree::WorkTree() {
-  if (!git({"status", "--porcelain", "--untracked-files=no"}).empty())
-    fail(Cause::kRefused, "a bisect checks out other commits, so commit or stash your changes");
-  first_ = git({"branch", "--show-current"});
-  if (first_.empty()) first_ = find("HEAD").id;
-}
+WorkTree::WorkTree() = default;
 
-WorkTree::~WorkTree() {
-  try {
-    if (has_moved_) git({"checkout", "--quiet", "--no-overwrite-ignore", first_, "--"});
-  } catch (const Error& error) {
-    std::fprintf(stderr, "Could not go back to %s: %s\n", printable(first_).c_str(), error.what());
-  }
+WorkTree::~WorkTree() { put_back(); }
+
+bool WorkTree::put_back() {
+  if (guard_ == 0) return true;
+  const bool is_back = try_to_put_back(checkouts_);
+  kill(guard_, SIGKILL);
+  waitpid(std::exchange(guard_, 0), nullptr, 0);
+  return is_back;
 }
 
 Commit WorkTree::find(const std::string& revision) const {
@@ -67,7 +59,23 @@ Commit WorkTree::find(const std::string& revision) const {
   // The first line names the commit.
   auto lines = split(git({"rev-list", "--max-count=1", "--format=%P%n%an%n%s", id, "--"}), '\n');
   lines.resize(4);
-  return {id, lines[3], lines[2], split(lines[1], ' ')};
+  Commit commit{id, lines[3], lines[2]};
+  // At the edge of a shallow clone, only the commit's own text has them.
+  for (const std::string& line : split(git({"cat-file", "commit", id}), '\n')) {
+    if (line.empty()) break;
+    if (line.starts_with("parent ")) commit.parents.push_back(line.substr(line.find(' ') + 1));
+  }
+  commit.is_edge_of_clone = lines[1].empty() && !commit.parents.empty();
+  if (!commit.is_edge_of_clone) commit.parents = split(lines[1], ' ');  // They may be grafts.
+  return commit;
+}
+
+bool WorkTree::has(const std::string& id) const {
+  return !git({"rev-list", "--ignore-missing", "--max-count=1", id, "--"}).empty();
+}
+
+bool WorkTree::is_shallow() const {
+  return git({"rev-parse", "--is-shallow-repository"}) == "true";
 }
 
 std::vector<std::string> WorkTree::between(const std::vector<std::string>& known,
@@ -84,8 +92,17 @@ std::vector<std::string> WorkTree::between(const std::vector<std::string>& known
 }
 
 void WorkTree::check_out(const Commit& commit) {
-  has_moved_ = true;
-  git({"checkout", "--quiet", "--no-overwrite-ignore", "--detach", commit.id, "--"});
+  if (guard_ == 0) {
+    std::array<int, 2> ends{};
+    if (pipe2(ends.data(), O_CLOEXEC) != 0) fail_errno("make a pipe");
+    const Fd guards_end(ends[0]);
+    lifeline_ = Fd(ends[1]);
+    const pid_t child = fork();
+    if (child < 0) fail_errno("start a process");
+    if (child == 0) guard(checkouts_, guards_end.get());
+    guard_ = child;
+  }
+  checkouts_.check_out(commit.id);
 }
 
 }  // namespace tickrec::rerun

@@ -1,5 +1,6 @@
 """`tickrec bisect` names the commit that brought a bug, or says why it cannot."""
 import json
+import signal
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -134,11 +135,83 @@ def test_a_bug_in_set_up_needs_step_0_and_it_says_so(tmp_path: Path) -> None:
     assert answer(project.bisect(*project.check, "--from", 0)) == ("c2", "fails_check", [])
 
 
-def test_it_names_recorded_set_up_that_may_have_framed_a_commit(tmp_path: Path) -> None:
-    project = Project(tmp_path, ("return 6;", "return hits == 3 ? 2 : 6;"),
-                      ("armour = 1", "armour = 2")).record()
-    assert "armour keeps its recorded value" in project.bisect(*project.check)["caveats"][0]
-    assert answer(project.bisect(*project.check, "--from", 0)) == ("c2", "fails_check", [])
+@pytest.mark.parametrize("raise_armour", [
+    ("armour = 1", "armour = 2"), ("wind += 1;", "wind += 1; if (n == 30) armour += 1;")],
+    ids=["set_up", "before_the_window"])
+def test_a_commit_that_the_recorded_world_frames_is_not_named(tmp_path: Path,
+                                                              raise_armour: Edit) -> None:
+    project = Project(tmp_path, ("return 6;", "return hits == 3 ? 2 : 6;"), (), raise_armour,
+                      ()).record()
+    report = project.bisect(*project.check, code=INCONCLUSIVE)
+    assert [one["subject"] for one in report["suspects"]] == ["c3", "c1"]
+    assert answer(project.bisect(*project.check, "--from", 0)) == ("c3", "fails_check", [])
+    subject, _, caveats = answer(project.bisect(*project.check, "--from", 150))
+    assert subject == "c1" and "before 150 were not played" in caveats[-1]
+
+
+def test_a_change_before_the_window_is_not_put_down_to_a_later_one(tmp_path: Path) -> None:
+    project = Project(tmp_path, ("wind += 1;", "wind += 1; if (n == 30) armour += 1;"), (),
+                      TUNING).record(0)
+    report = project.bisect(code=INCONCLUSIVE)
+    assert [one["subject"] for one in report["suspects"]] == ["c1", "c3"]
+
+
+def test_the_edge_of_a_shallow_clone_is_not_named(tmp_path: Path) -> None:
+    project = Project(tmp_path, ())
+    project.git("checkout", "-b", "side", "c0")
+    for edit in BUG, TUNING, ("int hits", "/**/ int hits"):
+        project.commit(edit)
+    project.git("checkout", "main")
+    project.git("merge", "side", "-m", "merged")
+    project.record()
+    project.git("clone", "--depth=3", f"file://{project.folder}", "../shallow")
+    project.folder = project.folder.parent / "shallow"
+    report = project.bisect(*project.check, code=INCONCLUSIVE, good="main^")
+    assert "--unshallow" in report["reason"]
+    project.git("fetch", "--unshallow")
+    assert project.bisect(*project.check, good="main^")["first_bad"]["subject"] == "c2"
+
+
+@pytest.mark.parametrize("is_tracked_at_first", [True, False], ids=["refreshed", "added_later"])
+def test_a_file_that_the_build_writes_stops_nothing(tmp_path: Path,
+                                                    is_tracked_at_first: bool) -> None:
+    project = Project(tmp_path)
+    for edit in (), BUG, ():
+        if is_tracked_at_first or len(project.sources) == 3:
+            (project.folder / "items.h").write_text(f"// {len(project.sources)}")
+            project.git("add", "items.h")
+        project.commit(edit)
+    (project.folder / "game.cpp").write_text("unsaved work")
+    project.git("stash")
+    stashes = project.git("stash", "list")
+    done = project.record().run(*project.check, make=f"echo made > items.h && {MAKE}")
+    assert " c2 (Zoë)" in done.stdout and project.git("stash", "list") == stashes
+    assert project.git("show", done.stderr.split()[-1] + ":items.h") == "made"
+
+
+def test_an_untracked_file_of_the_users_is_never_overwritten(tmp_path: Path) -> None:
+    project = Project(tmp_path)
+    notes = project.folder / "notes.txt"
+    notes.write_text("old")
+    project.git("add", "notes.txt")
+    project.commit(())
+    project.git("rm", "notes.txt")
+    project.commit(BUG)
+    notes.write_text("mine")
+    project.record().run(*project.check, good="c1", code=COULD_NOT_RUN)
+    assert notes.read_text() == "mine"
+
+
+def test_a_submodule_is_put_back_on_its_branch(tmp_path: Path) -> None:
+    engine, project = Project(tmp_path, (), ()), Project(tmp_path)
+    project.git("-c", "protocol.file.allow=always", "submodule", "add", str(engine.folder), "engine")
+    for version, edit in ("c0", ()), ("c1", BUG), ("main", ()):
+        project.git("-C", "engine", "checkout", version)
+        project.git("add", "engine")
+        project.commit(edit)
+    make = f"git submodule update && echo // >> engine/game.cpp && {MAKE}"
+    assert answer(project.record().bisect(*project.check, good="c1", make=make))[0] == "c2"
+    assert project.git("-C", "engine", "branch", "--show-current") == "main"
 
 
 def test_a_crash_needs_no_check(tmp_path: Path) -> None:
@@ -226,3 +299,13 @@ def test_a_signal_ends_the_build_and_puts_the_branch_back(tmp_path: Path) -> Non
             bisect.terminate()
     assert bisect.returncode == COULD_NOT_RUN
     assert project.git("branch", "--show-current") == "main"
+
+
+def test_a_hang_up_that_comes_twice_puts_the_branch_back(tmp_path: Path) -> None:
+    project = Project(tmp_path, BUG).record()
+    make = "trap 'kill -HUP $PPID; exit' TERM; kill -HUP $PPID; sleep 600 & wait"
+    project.run(make=make, code=COULD_NOT_RUN)
+
+
+def test_a_kill_puts_the_branch_back(tmp_path: Path) -> None:
+    Project(tmp_path, BUG).record().run(make="kill -KILL $PPID", code=-signal.SIGKILL)

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+namespace tickrec::rerun {
+
+// Moves a git work tree among commits while builds change it, and moves it and its submodules back.
+// It loses nothing: what stands in the way becomes a commit on no branch, whose id goes to standard
+// error. It never overwrites a file that git did not have at first. Calls throw kInvalid if git
+// fails.
+class Checkouts {
+ public:
+  // Of the current folder's work tree. Throws kRefused if a tracked file has changes.
+  Checkouts();
+
+  void check_out(const std::string& commit) const;
+  void put_back() const;
+  // A branch, or else a commit's id.
+  const std::string& first() const { return starts_.at(top_).head; }
+
+ private:
+  // How one repository was found.
+  struct Start {
+    std::string head;
+    bool has_changes = false;      // Only a submodule that git is set to ignore can.
+    std::set<std::string> spared;  // Files, and folders with a last slash, that it did not track.
+  };
+
+  void note_start(const std::string& folder);
+  void clear_way(const std::string& folder, const std::string& target) const;
+  void put_back(const std::string& folder, const std::string& usual) const;
+
+  std::string top_;
+  std::map<std::string, Start> starts_;  // By folder.
+};
+
+}  // namespace tickrec::rerun
