@@ -110,6 +110,12 @@ struct Doctor {
     return {Step(0), last};
   }
 
+  // The step in which a room died is the recorded bug, and says nothing of recording.
+  static StepRange without_unfinished_step(rerun::Recording& recording, StepRange steps) {
+    rerun::LogCursor log(recording, recording.plan({steps.last, steps.last}));
+    return {steps.first, log.at(steps.last).messages ? steps.last : steps.last - 1};
+  }
+
   doctor::Exercise exercise_of(rerun::Recording* recording, const elf::File& library) const {
     doctor::Exercise exercise{.allowed = allowed, .step_timeout = like.player().step_timeout};
     if (recording == nullptr && doctor::is_server(library)) {
@@ -127,10 +133,11 @@ struct Doctor {
       exercise.last_step = Step(steps.value_or(300));
       exercise.record = doctor::made_up_steps(exercise.seed, exercise.last_step);
     } else {
-      const StepRange played = steps_of(*recording);
+      const StepRange played = without_unfinished_step(*recording, steps_of(*recording));
       exercise.seed = recording->session().seed();
       exercise.config = recording->session().config();
       exercise.last_step = played.last;
+      exercise.is_made_up = false;
       if (recording->mark() != nullptr && recording->reaches(recording->steps({})))
         exercise.rerun_step =
             Step(recording->plan(recording->steps({})).checkpoint().steps().first());

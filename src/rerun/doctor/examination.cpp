@@ -36,6 +36,12 @@ std::vector<std::string> differences(const types::WorldView& first,
   return places;
 }
 
+// Trouble of the machine's or of the doctor's own is no finding.
+bool is_the_games(const Error& error) {
+  return error.cause() != Cause::kSystem && error.cause() != Cause::kUnavailable &&
+         error.cause() != Cause::kDiskFull && error.cause() != Cause::kInternal;
+}
+
 class Examination {
  public:
   Examination(const types::Program& program, const Exercise& exercise)
@@ -97,14 +103,20 @@ class Examination {
       play();
       return true;
     } catch (const Error& error) {
-      findings_.push_back(
-          {.kind = "crash",
-           .what = fmt::format("{}, {}.", occasion_, error.what()),
-           .remedy = is_server_
-                         ? kRemedyForServersCrash
-                         : "If it cannot take made-up actions, give it real ones with --like."});
+      if (!is_the_games(error)) throw;
+      findings_.push_back({.kind = "crash",
+                           .what = fmt::format("{}, {}.", occasion_, error.what()),
+                           .remedy = remedy_for_crash()});
       return false;
     }
+  }
+
+  const char* remedy_for_crash() const {
+    if (is_server_) return kRemedyForServersCrash;
+    return exercise_.is_made_up
+               ? "If it cannot take made-up actions, give it real ones with --like."
+               : "The recorded room finished that step. `tickrec debug` shows "
+                 "where a build stops.";
   }
 
   void advance(const StepRecord& record) {

@@ -17,6 +17,7 @@ struct Exercise {
   Step rerun_step;  // Where the re-run of its mark restores the world, or 0.
   // Asked once for each step from 0, in order. A made-up step has only actions.
   std::function<StepRecord(Step)> record;
+  bool is_made_up = true;
   bool is_recorded_build = false;  // So the game must reach the records' hashes.
   std::vector<std::string> allowed;
   os::Duration step_timeout = std::chrono::seconds(10);

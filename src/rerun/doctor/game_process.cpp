@@ -1,7 +1,7 @@
 #include "rerun/doctor/game_process.hpp"
 
+#include <fcntl.h>
 #include <fmt/ranges.h>
-#include <sys/uio.h>
 
 #include <filesystem>
 
@@ -112,13 +112,16 @@ uint64_t GameProcess::race_address() const {
   return ByteReader(read_memory(place, sizeof(uint64_t))).fixed<uint64_t>();
 }
 
+// Not by process_vm_readv(), which a room's container forbids.
 Bytes GameProcess::read_memory(uint64_t address, size_t size) const {
+  constexpr std::string_view kDoing = "read the memory of the game's process";
+  const Fd memory(open(fmt::format("/proc/{}/mem", pid()).c_str(), O_RDONLY | O_CLOEXEC), kDoing);
   Bytes copy(size, '\0');
-  for (size_t done = 0; done < copy.size();) {
-    const iovec here{copy.data() + done, copy.size() - done};
-    const iovec there{reinterpret_cast<void*>(address + done), here.iov_len};
-    const ssize_t read = process_vm_readv(pid(), &here, 1, &there, 1, 0);
-    if (read <= 0) fail_errno("read the memory of the game's process");
+  for (size_t done = 0; done < size;) {
+    const ssize_t read =
+        pread(memory.get(), copy.data() + done, size - done, static_cast<off_t>(address + done));
+    if (read == 0) errno = ESRCH;
+    if (read <= 0) fail_errno(kDoing);
     done += read;
   }
   return copy;

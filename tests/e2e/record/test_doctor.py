@@ -1,11 +1,12 @@
 """`tickrec doctor` on healthy games, and on each fault planted in tests/games/patient.cpp."""
 import json
 import subprocess
+import sys
 
 import pytest
 
 from duel import Desk, build, record_in
-from harness import (BIN, BUILD, CHECK_FAILED, COULD_NOT_RUN, INCONCLUSIVE, OK, REFUSED,
+from harness import (BIN, BUILD, CHECK_FAILED, COULD_NOT_RUN, INCONCLUSIVE, OK, REFUSED, SOURCE,
                      clean_environment, run)
 from workshop import Workshop, world
 
@@ -214,3 +215,32 @@ def test_a_meshs_indices_are_not_taken_for_pointers(doctor, tmp_path, storage):
     game = Workshop(tmp_path).build(world(storage + "long sum = 0;", step,
                                           headers=["vector", "cstdlib"]))
     assert doctor(game, code=OK)["findings"] == []
+
+
+@pytest.mark.parametrize("steps", [(), ("--steps", 40)], ids=["all", "named"])
+def test_the_recorded_crash_is_no_fault_of_recording(doctor, tmp_path, steps):
+    shop = Workshop(tmp_path)
+    game, earlier = shop.build_all(*(world("int sum = 0;", f"if (++sum == {step}) __builtin_trap();")
+                                     for step in (40, 30)))
+    file = shop.play(game, 100, crashes=True)
+    assert doctor(game, "--like", file, *steps, code=OK)["steps"] == 39
+    assert "crash" in faults(doctor(earlier, "--like", file, *steps, code=CHECK_FAILED))
+
+
+def test_it_works_in_a_rooms_container_and_blames_no_game_for_its_own_trouble(tmp_path):
+    profile = json.loads((SOURCE / "packaging/seccomp.json").read_text())
+
+    def examine(code):
+        (tmp_path / "profile.json").write_text(json.dumps(profile))
+        return run(sys.executable, SOURCE / "tests/e2e/support/confined.py",
+                   tmp_path / "profile.json", BIN / "tickrec", "doctor",
+                   GAMES / "patient_healthy.so", env=clean_environment(tmp_path), code=code)
+
+    examine(OK)
+    for rule in profile["syscalls"]:
+        rule["names"] = [name for name in rule["names"] if name != "pread64"]
+    # Only a process's memory is read at such offsets.
+    profile["syscalls"].append({"action": "SCMP_ACT_ALLOW", "names": ["pread64"],
+                                "args": [{"index": 3, "op": "SCMP_CMP_MASKED_EQ",
+                                          "value": 0xffff << 40, "valueTwo": 0}]})
+    assert "could not read the memory" in examine(COULD_NOT_RUN).stderr
