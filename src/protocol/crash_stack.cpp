@@ -32,19 +32,26 @@ bool BacktraceLine::is_in_game() const {
   return instruction >= ingame::kLibraryAddress && instruction < ingame::kRuntimeAddress;
 }
 
+std::string_view reason_in(std::string_view backtrace) {
+  const std::string_view first = backtrace.substr(0, backtrace.find('\n'));
+  return first.starts_with("the game ") || first.find(" [0x") == first.npos ? first : "";
+}
+
 std::vector<BacktraceLine> parse_backtrace(std::string_view backtrace) {
   constexpr std::string_view kBeforeAddress = " [0x", kAfterAddress = "] ";
   std::vector<BacktraceLine> lines;
   for (const auto letters : std::views::split(backtrace, '\n')) {
     const std::string_view line(letters.begin(), letters.end());
     const size_t start = line.find(kBeforeAddress);
+    const bool is_first = line.data() == backtrace.data();
+    if (is_first && !reason_in(backtrace).empty()) continue;
     if (start == line.npos) break;  // The last may have been cut short.
     uint64_t address = 0;
     const char* const digits = line.begin() + start + kBeforeAddress.size();
     const std::string_view rest(std::from_chars(digits, line.end(), address, 16).ptr, line.end());
     if (!rest.starts_with(kAfterAddress)) break;
     // A caller's address is that of the instruction after its call.
-    lines.push_back({std::string(line.substr(0, start)), lines.empty() ? address : address - 1,
+    lines.push_back({std::string(line.substr(0, start)), is_first ? address : address - 1,
                      std::string(rest.substr(kAfterAddress.size()))});
   }
   return lines;

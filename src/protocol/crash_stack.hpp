@@ -19,6 +19,8 @@ struct BacktraceLine {
 };
 // Innermost first. Empty if the game gave up, since its reason then takes the backtrace's place.
 std::vector<BacktraceLine> parse_backtrace(std::string_view backtrace);
+// A game that failed has said why, in a line before any frames. Empty for a signal's backtrace.
+std::string_view reason_in(std::string_view backtrace);
 
 struct StackFrame {
   std::string function;

@@ -214,6 +214,7 @@ uint64_t Library::call(Call call, uint64_t first, uint64_t second, uint64_t thir
   shared.arguments[2] = third;
   shared.output_bytes = 0;
   shared.failure[0] = '\0';
+  shared.throw_depth = 0;
   wipe_stack();
   jobs_.begin_call();
   enter_(kStackTopAddress);

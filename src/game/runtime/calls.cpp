@@ -9,6 +9,7 @@
 #include "game/runtime/carried_state.hpp"
 #include "game/runtime/clocks.hpp"
 #include "game/runtime/console.hpp"
+#include "game/runtime/escaping_throws.hpp"
 #include "game/runtime/open_files.hpp"
 #include "game/runtime/process.hpp"
 #include "game/runtime/processor_model.hpp"
@@ -274,6 +275,7 @@ extern "C" void tickrec_carry_out_call() {
     attach_streams();
   }
   try {
+    TICKREC_NOTE_ESCAPING_THROWS();
     carry_out(call);
   } catch (const std::exception& exception) {
     if (process.has_refused_memory && dynamic_cast<const std::bad_alloc*>(&exception) != nullptr)

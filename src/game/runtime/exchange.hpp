@@ -204,6 +204,10 @@ struct Exchange {
   // With each request of an engine that owns its memory: see running_static(). Older builds leave
   // 0.
   uint64_t running_static;
+  // If an exception has ended the call: the return addresses at its throw, innermost first. Older
+  // builds leave none.
+  uint64_t throw_depth;
+  uint64_t throw_stack[32];
 };
 
 inline Exchange& exchange() { return *reinterpret_cast<Exchange*>(kExchangeAddress); }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "game/runtime/console.hpp"
+#include "game/runtime/escaping_throws.hpp"
 #include "game/runtime/job_heaps.hpp"
 #include "game/runtime/process.hpp"
 #include "game/runtime/static_draws.hpp"
@@ -85,6 +86,7 @@ void tickrec_wait_for_turn() {
   forget_scopes();
   asm volatile("ldmxcsr %0; fldcw %1" ::"m"(loop.mxcsr), "m"(loop.x87_control) : "memory");
   try {
+    TICKREC_NOTE_ESCAPING_THROWS();
     loop.job(loop.context, loop.end_of(number - 1), loop.end_of(number));
   } catch (const std::exception& exception) {
     fail_call("a job threw an exception: %s", exception.what());

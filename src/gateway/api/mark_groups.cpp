@@ -122,13 +122,14 @@ class Labeller {
     const bool is_hang = failure == "a hang";
     const char* const kind = is_hang ? "hang" : "crash";
     const protocol::Stack stack = protocol::stack_of(mark, value_of(stacks_, exact_place));
-    if (stack.empty()) {
-      const std::string reason = mark.backtrace().substr(0, mark.backtrace().find('\n'));
-      return {failure + without_varying_numbers(reason), {kind, reason}};
-    }
+    // One line may throw every error of a script, so the text counts beside the place.
+    const std::string reason(protocol::reason_in(mark.backtrace()));
+    const std::string key = failure + without_varying_numbers(reason);
+    if (stack.empty()) return {key, {kind, reason.empty() ? failure : reason}};
     const bool has_lines = !stack.front().file.empty();
-    return {failure + (has_lines ? lasting_place_of(stack, is_hang) : exact_place),
-            {kind, fmt::format("{} in {}", failure, to_text(stack.front())), stack}};
+    const std::string what = reason.empty() ? failure : reason + ",";
+    return {key + (has_lines ? lasting_place_of(stack, is_hang) : exact_place),
+            {kind, fmt::format("{} in {}", what, to_text(stack.front())), stack}};
   }
 
   std::map<std::string, std::string> stacks_;            // By exact place.

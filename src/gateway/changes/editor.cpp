@@ -3,6 +3,7 @@
 #include "base/text.hpp"
 #include "gateway/query/summaries.hpp"
 #include "ledger/change_form.hpp"
+#include "protocol/edit_keys.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -34,6 +35,14 @@ ledger::Change change_for(const EditMark& request) {
   return change;
 }
 
+// A duplicate that is opened again stands for itself.
+bool ends_a_duplicate(const EditMark& request, const Mark& mark) {
+  const auto status = request.facts().find("status");
+  return status != request.facts().end() && (status->second == "open" || status->second.empty()) &&
+         !request.facts().contains(protocol::kDuplicateOfKey) &&
+         !protocol::value_of(summarize(mark).facts(), protocol::kDuplicateOfKey).empty();
+}
+
 }  // namespace
 
 os::Task<EditMark::Reply> Editor::edit(Receipt receipt, EditMark request) {
@@ -49,6 +58,12 @@ os::Task<EditMark::Reply> Editor::edit(Receipt receipt, EditMark request) {
   change.set_seen(request.version());
   proposer_.sign(change, receipt.caller, request.nonce());
   change.set_seen(seen.version());
+  // After signing, since a repeat of the request must be known for one though the link has gone.
+  if (ends_a_duplicate(request, *mark)) {
+    auto& values = *change.mutable_edit()->mutable_values();
+    values.Add()->set_key(protocol::kDuplicateOfKey);
+    std::ranges::sort(values, {}, &ledger::Edit::Value::key);
+  }
   if (!request.has_version() && request.was().empty() && seen.is_exact() && seen.timed_at()) {
     change.mutable_edit()->set_blind_since_ms(seen.received_by_ms());
     change.mutable_edit()->set_timed_at(*seen.timed_at());

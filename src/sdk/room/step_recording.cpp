@@ -1,6 +1,9 @@
 #include "sdk/room/step_recording.hpp"
 
+#include <ranges>
+
 #include "game/loader/marked_code.hpp"
+#include "game/runtime/exchange.hpp"
 
 namespace tickrec::room {
 namespace {
@@ -18,6 +21,15 @@ constexpr capture::Duration kMostWithHelp = 1800us;
 
 // A smaller one is copied in less time than it takes to ask for the time.
 constexpr size_t kReadingWorthTiming = 4096;
+
+// A line for each frame, as in a crash's backtrace, after a line end. Empty if nothing was thrown.
+std::string stack_of_throw() {
+  const ingame::Exchange& call = ingame::exchange();
+  std::string lines;
+  for (const uint64_t address : call.throw_stack | std::views::take(call.throw_depth))
+    lines += fmt::format("game+{:#x} [{:#x}] \n", address - ingame::kLibraryAddress, address);
+  return lines.empty() ? "" : '\n' + lines;
+}
 
 }  // namespace
 
@@ -132,7 +144,8 @@ bool StepRecording::await_hash(capture::Duration patience) {
 void StepRecording::on_game_failed(std::string_view reason) {
   mark_allowance_.reset();
   settled_ = true;
-  shared_.backtrace.set(reason.substr(0, shared_.backtrace.bytes.size()));
+  const std::string backtrace = std::string(reason) + stack_of_throw();
+  shared_.backtrace.set(std::string_view(backtrace).substr(0, shared_.backtrace.bytes.size()));
   shared_.leaving = shared_memory::Leaving::kGameError;
   link_.end(Phase::kCrashed);
 }

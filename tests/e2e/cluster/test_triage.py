@@ -108,15 +108,20 @@ def test_a_chain_of_duplicates_never_closes(make_cluster):
     assert not cluster.json("show", three)["facts"].get("duplicate_of")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md describes it")
-def test_exceptions_from_two_functions_are_two_groups(make_cluster, tmp_path):
-    cluster = make_cluster(recorders=3, gateways=1)
+@pytest.mark.parametrize("workers", [0, 1])
+def test_exceptions_from_two_functions_are_two_groups(make_cluster, tmp_path, workers):
+    cluster = make_cluster(recorders=3, gateways=1, workers=workers)
     game = Workshop(tmp_path).build("#include <map>\n" + world("std::map<int, int> none;", """
         for (const auto& action : actions) action.client == 1 ? heal(none) : hurt(none);""", """
         [[gnu::noipa]] void heal(std::map<int, int>& all) { all.at(1) += 1; }
         [[gnu::noipa]] void hurt(std::map<int, int>& all) { all.at(2) -= 1; }"""))
     env = {**cluster.env, "TICKREC_CONFIG": str(cluster.folder / "room.toml")}
-    for client in 1, 2:
-        serve(game, "", 100, [(10 * client, INPUT, client, "x")], 50, env, code=None)
-    wait_until(lambda: cluster.json("marks")["total"] == 2, "both are listed")
-    assert len(cluster.json("marks", "--group")["groups"]) == 2
+    for step, client in (10, 1), (20, 2), (30, 2):
+        serve(game, "", 100, [(step, INPUT, client, "x")], 50, env, code=None)
+    proof = "verified" if workers else "saved"
+    wait_until(lambda: [mark["proof"] for mark in cluster.json("marks")["marks"]] == [proof] * 3,
+               "all are listed")
+    hurts, heals = cluster.json("marks", "--group")["groups"]
+    for group, count, function in (hurts, 2, "hurt"), (heals, 1, "heal"):
+        assert len(group["marks"]) == count and "map::at" in group["title"]
+        assert function in [frame["function"].split(" ")[0] for frame in group["stack"]]
