@@ -34,7 +34,7 @@ struct Clients {
     if (list && !target.choice.to && !target.choice.step && !names_a_file(target.name) &&
         names_session(context, target.name))
       target.choice = {.from = target.choice.from.value_or(0),
-                       .to = client_views::kLastPossibleStep.number()};
+                       .to = format::kLastPossibleStep.number()};
     const auto recording = target.open(context);
     recording->want_every_piece();
     list ? print_list(context, *recording) : print_moment(context, *recording);
@@ -49,7 +49,10 @@ struct Clients {
     std::vector<Screenshot> screenshots = client_views::screenshots_in(recording, steps);
     std::vector<format::Drop> drops = client_views::drops_in(recording, steps);
     std::erase_if(screenshots, [&](const Screenshot& shot) { return unwanted(shot.client); });
-    std::erase_if(drops, [&](const format::Drop& drop) { return unwanted(drop.client()); });
+    // Uploads that a crowded report could not tell apart may be any client's.
+    std::erase_if(drops, [&](const format::Drop& drop) {
+      return unwanted(drop.client()) && (drop.client() != 0 || !format::is_of_uploads(drop));
+    });
     uint64_t dropped = 0;
     for (const format::Drop& drop : drops)
       dropped += drop.kind() == format::Piece::SCREENSHOT ? drop.count() : 0;
@@ -57,7 +60,7 @@ struct Clients {
       return Context::print({{"screenshots", client_views::to_json(screenshots)},
                              {"screenshots_dropped", dropped},
                              {"silent_recorders", recording.silent_recorders()},
-                             {"drops", client_views::to_json(drops)}});
+                             {"drops", format::drops_json(drops)}});
     }
     for (const Screenshot& shot : screenshots)
       fmt::print("step {}: client {}\n", shot.step, shot.client);
@@ -94,7 +97,7 @@ struct Clients {
                              {"verified", unverified.empty() && moment.messages_unknown.empty()},
                              {"clients", views},
                              {"silent_recorders", recording.silent_recorders()},
-                             {"drops", client_views::to_json(moment.drops)},
+                             {"drops", format::drops_json(moment.drops)},
                              {"messages_unknown", moment.messages_unknown}});
     }
     fmt::print("Step {}\n{}{}", moment.step, rerun::unverified_lines(unverified),

@@ -129,31 +129,18 @@ void print_session(const SessionSummary& summary, int64_t now_unix_ms) {
 }
 
 // The latest drops of a session or a mark's window, or all of them.
-struct Drops {
-  std::vector<format::Drop> listed;
-  uint64_t earlier = 0;  // How many are left out.
-};
+using Drops = format::LatestDrops;
 
 // Each drop is in the room's reports, which are on recorders. Nothing, if they cannot be had: the
 // rest is still worth showing.
 std::optional<Drops> fetch_drops(Context& context, const std::string& id, bool is_session) try {
-  const StepRange all{Step(0), client_views::kLastPossibleStep};
+  const StepRange all{Step(0), format::kLastPossibleStep};
   const rerun::Cluster cluster = cluster_of(context);
   const auto recording = is_session ? rerun::ClusterRecording::of_session(cluster, id, all)
                                     : rerun::ClusterRecording::of_mark(cluster, id);
   return Drops{client_views::drops_in(*recording, is_session ? all : recording->window())};
 } catch (const Error&) {
   return std::nullopt;
-}
-
-// It costs the same however long the session is. Nothing, for a room with an older uplink.
-std::optional<Drops> drops_in(const format::Report& newest) {
-  if (!newest.has_earlier()) return std::nullopt;
-  const auto& latest = newest.earlier().latest();
-  Drops drops{{latest.begin(), latest.end()}, newest.earlier().count() - latest.size()};
-  drops.listed.insert(drops.listed.end(), newest.drops().begin(), newest.drops().end());
-  client_views::sort_drops(drops.listed);
-  return drops;
 }
 
 void print_drops(const Drops& drops) {
@@ -185,7 +172,7 @@ struct Show {
       request.set_session(id);
       const SessionSummary session = context.ask(request).summary();
       json = api::to_json(session);
-      drops = drops_in(session.report());
+      drops = format::latest_drops(session.report());
       if (!context.json()) print_session(session, now_unix_ms);
     } else {
       DescribeMark request;
@@ -197,7 +184,7 @@ struct Show {
     }
     if (!drops || (context.json() && drops->earlier > 0))
       drops = fetch_drops(context, id, is_session);
-    json["drops"] = drops ? client_views::to_json(drops->listed) : Json();
+    json["drops"] = drops ? format::drops_json(drops->listed) : Json();
     if (context.json()) Context::print(json);
     if (!context.json() && drops) print_drops(*drops);
     return Exit::kOk;

@@ -77,7 +77,7 @@ bool ClientPieces::recall(UploadId upload, Settled settled) {
     return true;
   }
   for (auto& [number, entry] : history_.resident()) {
-    if (std::ranges::count(entry.uploads, upload) == 0) continue;
+    if (entry.stored || std::ranges::count(entry.uploads, upload) == 0) continue;
     entry.settled[upload] = std::move(settled);
     return true;
   }
@@ -93,7 +93,7 @@ void ClientPieces::settle(Entry& entry, std::string_view drop_cause) {
       history_.note_stored(entry);
       if (entry.kind() == format::Piece::SCREENSHOT) reporter_.count_stored_screenshot();
     } else {
-      reporter_.count_drop(entry.kind(), entry.piece.client(), entry.steps(), 1, drop_cause);
+      reporter_.count_uploads(entry, drop_cause);
       history_.forget(entry);
     }
   });

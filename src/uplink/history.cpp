@@ -119,7 +119,6 @@ void History::note_sent(Entry& entry) {
 
 void History::note_stored(Entry& entry) {
   entry.stored = true;
-  entry.uploads.clear();
   save(entry, true);
 }
 

@@ -19,10 +19,11 @@ using Kind = format::Piece::Kind;
 struct Entry {
   uint64_t number = 0;  // In order of arrival.
   format::Piece piece;
-  bool essential = false;  // An F8's own screenshot, or the base that starts an unbroken log.
+  // An F8's own screenshot, the base that starts an unbroken log, or a report of dropped uploads.
+  bool essential = false;
   bool stored = false;  // Of a client's piece or a waypoint: a recorder took it, so it is no drop.
   bool sent = false;    // Of a client's piece: a recorder may have taken it.
-  std::vector<UploadId> uploads;  // Of a client's piece, until it is stored.
+  std::vector<UploadId> uploads;  // Of a client's piece. One of frames may have many clients'.
   os::Time added;
   int pins = 0;
   std::map<UploadId, ClientSink::Settled> settled;

@@ -138,13 +138,17 @@ void MarkUploads::gather(Latecomers& late) const {
        {&context_.history.remembered(), &context_.history.resident()}) {
     for (auto at = entries->lower_bound(late.next_number); at != entries->end(); ++at) {
       const Entry& entry = at->second;
-      if (!entry.from_client() || !entry.steps().overlaps(steps)) continue;
-      late.pieces.push_back(entry.piece);
+      if (!entry.steps().overlaps(steps)) continue;
+      if (entry.from_client()) late.pieces.push_back(entry.piece);
       if (entry.kind() == Piece::FRAMES && entry.steps().first > last_frames) continue;
+      if (!entry.from_client() && !(entry.kind() == Piece::REPORT && entry.essential)) continue;
       late.last_came = session_.now();
       late.first_came = std::min(late.first_came, late.last_came);
     }
   }
+  // Word that an upload will never come is held as the upload would have been.
+  if (late.first_came == os::kNever && context_.reporter.has_unreported_uploads(steps))
+    late.first_came = late.last_came = session_.now();
   late.next_number = context_.history.next_number();
 }
 
@@ -167,6 +171,8 @@ os::Task<> MarkUploads::hold(std::function<std::vector<Piece>()> uploads, Kind l
   while (queue.front() != id()) co_await context_.clients_queue_moved.wait();
   const Attempts::Draft draft = [&] {
     report_what_is_gone(last_try);
+    if (context_.reporter.has_unreported_uploads(with_aftermath(session_, record_)))
+      context_.reporter.flush();
     std::vector<Piece> pieces = uploads();
     std::ranges::move(context_.history.pieces({Piece::REPORT}), std::back_inserter(pieces));
     std::erase_if(pieces, [&](const Piece& piece) { return attempts_.is_gone(piece); });
@@ -206,7 +212,7 @@ void MarkUploads::report_what_is_gone(Kind kind) {
   for (auto& [number, entry] : context_.history.remembered()) {
     if (entry.kind() != kind || !entry.stored || !attempts_.is_gone(entry.piece)) continue;
     session_.spool.atomically([&] {
-      context_.reporter.count_out_of_reach(entry.piece);
+      context_.reporter.count_out_of_reach(entry);
       context_.history.note_lost(entry);
     });
     ++count;

@@ -1,6 +1,7 @@
 #include "uplink/reporter.hpp"
 
 #include "base/log.hpp"
+#include "format/drops.hpp"
 #include "format/missing_log.hpp"
 #include "format/press_counts.hpp"
 
@@ -115,10 +116,25 @@ void Reporter::count_stored_screenshot() {
   save();
 }
 
-void Reporter::count_out_of_reach(const format::Piece& piece) {
-  if (piece.kind() == format::Piece::SCREENSHOT)
+void Reporter::count_uploads(const Entry& entry, std::string_view cause) {
+  std::map<uint32_t, uint64_t> by_client;
+  for (const UploadId& upload : entry.uploads) ++by_client[upload.client];
+  // An older uplink forgot them once they were stored.
+  if (by_client.empty()) by_client[entry.piece.client()] = 1;
+  for (const auto& [client, count] : by_client)
+    count_drop(entry.kind(), client, entry.steps(), count, cause);
+}
+
+void Reporter::count_out_of_reach(const Entry& entry) {
+  if (entry.kind() == format::Piece::SCREENSHOT)
     report_.set_screenshots_stored(report_.screenshots_stored() - 1);
-  count_drop(piece.kind(), piece.client(), format::to_range(piece.steps()), 1, "out_of_reach");
+  count_uploads(entry, "out_of_reach");
+}
+
+bool Reporter::has_unreported_uploads(StepRange steps) const {
+  return std::ranges::any_of(report_.drops(), [&](const format::Drop& drop) {
+    return format::is_of_uploads(drop) && format::to_range(drop.steps()).overlaps(steps);
+  });
 }
 
 void Reporter::save() {
@@ -149,7 +165,8 @@ void Reporter::flush() {
   for (const format::Drop& drop : report_.drops())
     steps.first = std::min(steps.first, Step(drop.steps().first()));
   history_.add(
-      format::pack(format::Piece::REPORT, steps, {format::Object(report_.SerializeAsString())}));
+      format::pack(format::Piece::REPORT, steps, {format::Object(report_.SerializeAsString())}),
+      has_unreported_uploads(steps));
 
   if (report_.has_earlier()) add_earlier_drops(report_.drops(), *report_.mutable_earlier());
   report_.clear_drops();

@@ -16,11 +16,17 @@ class Reporter {
 
   void count_drop(Kind kind, uint32_t client, StepRange steps, uint64_t count,
                   std::string_view cause);
+  // As dropped: each of the uploads in a client's piece, under its own client.
+  void count_uploads(const Entry& entry, std::string_view cause);
   void count_press(shared_memory::Answer::Outcome outcome, os::Duration wait);
   void count_stored_screenshot();
   // A client's piece that was counted as stored.
-  void count_out_of_reach(const format::Piece& piece);
+  void count_out_of_reach(const Entry& entry);
   format::LogAccount log_account() const;
+
+  // Whether a client's upload of those steps has been dropped since the last report. A report that
+  // tells of any is `essential`.
+  bool has_unreported_uploads(StepRange steps) const;
 
   void poll();
   // Reports now, if there is anything new.

@@ -1,3 +1,4 @@
+#include "format/drops.hpp"
 #include "uplink/test_rig.hpp"
 
 namespace tickrec::uplink {
@@ -664,6 +665,40 @@ TEST_F(Streaming, ScreenshotsThatGoWithTheirRecorderAreHeldOrCountedOnce) {
   EXPECT_EQ(last.screenshots_stored(), held);
   EXPECT_EQ(last.screenshots_dropped(), 21 - held);
   EXPECT_EQ(last.earlier().latest(0).cause(), "out_of_reach");
+}
+
+TEST_F(Streaming, EachBatchOfADroppedPieceOfFramesCountsForItsClient) {
+  options.frames_buffer_bytes = 1;
+  start_all();
+  play(2s);
+  uplink->clients().offer(
+      format::pack(Piece::FRAMES, {room.step(), room.step()}, {format::Object("frames")}),
+      {{7, 1}, {8, 1}, {7, 2}}, {}, {});
+  EXPECT_TRUE(end());
+  std::map<uint32_t, uint64_t> by_client;
+  for (const auto& [number, report] : reports()) {
+    for (const format::Drop& drop : report.drops()) by_client[drop.client()] += drop.count();
+  }
+  EXPECT_EQ(by_client, (std::map<uint32_t, uint64_t>{{7, 2}, {8, 1}}));
+}
+
+TEST_F(Streaming, AMarkHoldsTheReportOfAScreenshotThatIsDroppedLate) {
+  start_all();
+  play(5s);
+  const Step pressed = room.step();
+  uplink->clients().expect_screenshot({7, 1}, pressed);
+  press();
+  play(1min);
+  uplink->clients().count_drop(Piece::SCREENSHOT, {7, 1}, {pressed, pressed}, 1, "disconnected");
+  play(5s);
+  std::vector<format::Report> held_reports;
+  for (const Held& held : holds(format::Hold::CLIENTS)) {
+    for (const Piece& piece : held.hold.pieces()) {
+      held_reports.push_back(format::parse<format::Report>(
+          fetch(piece, options.recorders).at(0).content(), "a report"));
+    }
+  }
+  EXPECT_EQ(format::drops_in(held_reports, {pressed, pressed}).size(), 1);
 }
 
 TEST_F(Streaming, AnEmptyScreenshotIsDroppedAndHoldsUpNoOther) {

@@ -82,7 +82,11 @@ Answer get_marks(Backend backend, Request request) {
 Answer get_mark(Backend backend, Request request) {
   DescribeMark describe;
   describe.set_mark(request.wildcards[0]);
-  co_return reply(to_json(co_await backend.gateway.ask(request.caller, describe)));
+  const DescribeMark::Reply described = co_await backend.gateway.ask(request.caller, describe);
+  Json drops = co_await drops_of(backend, request.caller, described.summary());
+  Json json = to_json(described);
+  json["drops"] = std::move(drops);
+  co_return reply(json);
 }
 
 Answer edit_mark(Backend backend, Request request) {
@@ -172,7 +176,11 @@ Answer get_sessions(Backend backend, Request request) {
 Answer get_session(Backend backend, Request request) {
   DescribeSession describe;
   describe.set_session(request.wildcards[0]);
-  co_return reply(to_json((co_await backend.gateway.ask(request.caller, describe)).summary()));
+  const DescribeSession::Reply described = co_await backend.gateway.ask(request.caller, describe);
+  Json drops = co_await drops_of(backend, request.caller, described.summary());
+  Json json = to_json(described.summary());
+  json["drops"] = std::move(drops);
+  co_return reply(json);
 }
 
 template <Drain::Change change>

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/recent.hpp"
+#include "format/drops.hpp"
 #include "format/image.hpp"
 #include "format/window.hpp"
 #include "gateway/api/body.hpp"
@@ -23,6 +24,7 @@ using Answer = os::Task<http::Response>;
 // A worker has a limit of its own, and says so. This leaves it time for a wait in its queue too.
 constexpr auto kRerunTime = 30min;
 constexpr auto kHangUpPoll = 500ms;
+constexpr auto kTimeForDrops = 1s;
 // As many as a worker keeps. Each may be 63 MiB.
 constexpr size_t kMostBuilds = 4;
 constexpr size_t kMostViewed = 1000;
@@ -40,10 +42,10 @@ struct LocatedSteps {
   unsigned silent_recorders = 0;
 };
 
-os::Task<LocatedSteps> locate_mark(Backend backend, const Request& request) {
+os::Task<LocatedSteps> locate_held(Backend backend, Caller caller, std::string mark) {
   LocateMark locate;
-  locate.set_mark(request.wildcards[0]);
-  const LocateMark::Reply located = co_await backend.gateway.ask(request.caller, locate);
+  locate.set_mark(mark);
+  const LocateMark::Reply located = co_await backend.gateway.ask(caller, locate);
   LocatedSteps recording{located.holds(0).mark(), format::window_of(located.holds(0))};
   for (const format::Hold& hold : located.holds()) {
     if (hold.has_steps()) recording.steps = recording.steps.spanning(format::window_of(hold));
@@ -60,19 +62,14 @@ os::Task<LocatedSteps> locate_mark(Backend backend, const Request& request) {
   co_return recording;
 }
 
-os::Task<LocatedSteps> locate_steps(Backend backend, const Request& request) {
-  const std::optional<uint64_t> first = request.number("first");
-  const std::optional<uint64_t> last = request.number("last");
-  if (!first || !last || *first > *last || *last - *first > kLongestTimelineSteps) {
-    fail(Cause::kInvalid, "give the steps 'first' and 'last', up to {} apart",
-         kLongestTimelineSteps);
-  }
-  LocatedSteps recording{.steps = {Step(*first), Step(*last)}};
+os::Task<LocatedSteps> locate_kept(Backend backend, Caller caller, std::string session,
+                                   StepRange steps) {
+  LocatedSteps recording{.steps = steps};
   LocateSteps locate;
-  locate.set_session(request.wildcards[0]);
-  *locate.mutable_steps() = format::to_steps(recording.steps);
+  locate.set_session(session);
+  *locate.mutable_steps() = format::to_steps(steps);
   locate.set_every_piece(true);
-  const LocateSteps::Reply located = co_await backend.gateway.ask(request.caller, locate);
+  const LocateSteps::Reply located = co_await backend.gateway.ask(caller, locate);
   recording.silent_recorders = located.silent_holders();
   recording.pieces.assign(located.pieces().begin(), located.pieces().end());
   for (const RecorderInfo& holder : located.holders())
@@ -80,24 +77,84 @@ os::Task<LocatedSteps> locate_steps(Backend backend, const Request& request) {
   co_return recording;
 }
 
+os::Task<LocatedSteps> locate_mark(Backend backend, const Request& request) {
+  return locate_held(backend, request.caller, request.wildcards[0]);
+}
+
+os::Task<LocatedSteps> locate_steps(Backend backend, const Request& request) {
+  const std::optional<uint64_t> first = request.number("first");
+  const std::optional<uint64_t> last = request.number("last");
+  if (!first || !last || *first > *last || *last - *first > kLongestTimelineSteps) {
+    fail(Cause::kInvalid, "give the steps 'first' and 'last', up to {} apart",
+         kLongestTimelineSteps);
+  }
+  return locate_kept(backend, request.caller, request.wildcards[0], {Step(*first), Step(*last)});
+}
+
+struct Reports {
+  std::vector<format::Report> fetched;
+  bool is_all = false;
+};
+
+os::Task<Reports> fetch_reports(Backend backend, const LocatedSteps& recording) {
+  std::vector<Wanted> wanted;
+  for (const Piece& piece : recording.pieces) {
+    if (piece.kind() == Piece::REPORT) want(wanted, piece);
+  }
+  Reports reports;
+  const Fetcher::Take take = [&](const format::Object& object) {
+    reports.fetched.push_back(format::parse<format::Report>(object.content(), "a report"));
+  };
+  Fetcher fetcher(backend.host, recording.holders);
+  const std::vector<ObjectId> missing = co_await fetcher.fetch(std::move(wanted), take);
+  reports.is_all = missing.empty();
+  co_return reports;
+}
+
 using Locate = os::Task<LocatedSteps> (*)(Backend, const Request&);
 
 template <Locate locate>
 Answer get_timeline(Backend backend, Request request) {
   const LocatedSteps recording = co_await locate(backend, request);
-  std::vector<Wanted> wanted;
-  for (const Piece& piece : recording.pieces) {
-    if (piece.kind() == Piece::REPORT) want(wanted, piece);
-  }
-  std::vector<format::Report> reports;
-  const Fetcher::Take take = [&](const format::Object& object) {
-    reports.push_back(format::parse<format::Report>(object.content(), "a report"));
-  };
-  Fetcher fetcher(backend.host, recording.holders);
-  co_await fetcher.fetch(std::move(wanted), take);
-  Json json = timeline(recording.steps, recording.pieces, reports);
+  const Reports reports = co_await fetch_reports(backend, recording);
+  Json json = timeline(recording.steps, recording.pieces, reports.fetched);
   json["silent_recorders"] = recording.silent_recorders;
   co_return reply(json);
+}
+
+// The newest report has all of a session's drops, unless they are many.
+std::optional<Json> drops_at_hand(const format::Report& newest, StepRange steps) {
+  std::optional<format::LatestDrops> drops = format::latest_drops(newest);
+  if (!drops || drops->earlier > 0) return std::nullopt;
+  std::erase_if(drops->listed, [&](const format::Drop& drop) {
+    return !format::to_range(drop.steps()).overlaps(steps);
+  });
+  return format::drops_json(drops->listed);
+}
+
+os::Task<Json> fetch_drops(Backend backend, os::Task<LocatedSteps> locating, StepRange steps) {
+  const LocatedSteps recording = co_await std::move(locating);
+  const Reports reports = co_await fetch_reports(backend, recording);
+  co_return reports.is_all ? format::drops_json(format::drops_in(reports.fetched, steps)) : Json();
+}
+
+os::Task<Json> find_marks_drops(Backend backend, Caller caller, MarkSummary mark) {
+  const StepRange window = format::to_range(mark.window());
+  DescribeSession describe;
+  describe.set_session(to_hex(mark.mark().session()));
+  auto session = co_await os::attempt(backend.gateway.ask(caller, describe));
+  if (session) {
+    if (const auto drops = drops_at_hand(session->summary().report(), window)) co_return *drops;
+  }
+  const std::string id = to_hex(mark.mark().id());
+  co_return co_await fetch_drops(backend, locate_held(backend, caller, id), window);
+}
+
+os::Task<Json> null_unless_soon(os::Loop& loop, os::Task<Json> finding) {
+  os::Group<bool, Json> work(loop);
+  work.add(true, std::move(finding));
+  auto finished = co_await work.next(loop.now() + kTimeForDrops);
+  co_return finished && finished->outcome ? std::move(*finished->outcome) : Json();
 }
 
 Answer fetch_image(Backend backend, std::vector<os::Address> holders, ObjectId id) {
@@ -234,6 +291,19 @@ Answer ask_worker(Backend backend, std::shared_ptr<Reruns> reruns, std::string v
 }
 
 }  // namespace
+
+os::Task<Json> drops_of(Backend backend, Caller caller, MarkSummary mark) {
+  if (mark.has_release()) co_return Json();
+  co_return co_await null_unless_soon(backend.host.loop, find_marks_drops(backend, caller, mark));
+}
+
+os::Task<Json> drops_of(Backend backend, Caller caller, SessionSummary session) {
+  const StepRange all{Step(0), format::kLastPossibleStep};
+  if (const auto drops = drops_at_hand(session.report(), all)) co_return *drops;
+  const std::string id = to_hex(session.session().id());
+  co_return co_await null_unless_soon(
+      backend.host.loop, fetch_drops(backend, locate_kept(backend, caller, id, all), all));
+}
 
 void add_recording_routes(http::Site& site, const Backend& backend) {
   const auto add = [&](const std::string& path, auto answer,

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "base/json.hpp"
 #include "gateway/gateway.hpp"
 #include "http/site.hpp"
 
@@ -19,6 +20,10 @@ struct Backend {
 void add_catalogue_routes(http::Site& site, const Backend& backend);
 // What is inside a recording: timelines, screenshots and, through a worker, re-runs.
 void add_recording_routes(http::Site& site, const Backend& backend);
+// The `drops` of `tickrec show --json`. Null if they cannot be had soon, since the rest of an
+// answer must not wait for recorders.
+os::Task<Json> drops_of(Backend backend, protocol::Caller caller, protocol::MarkSummary mark);
+os::Task<Json> drops_of(Backend backend, protocol::Caller caller, protocol::SessionSummary session);
 // The files in `folder`, at every path that is left. Add them last.
 void add_page_routes(http::Site& site, std::filesystem::path folder);
 

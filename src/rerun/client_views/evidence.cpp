@@ -60,20 +60,11 @@ std::vector<Screenshot> screenshots_in(rerun::Recording& recording, StepRange st
 }
 
 std::vector<format::Drop> drops_in(rerun::Recording& recording, StepRange steps) {
-  std::vector<format::Drop> drops;
+  std::vector<format::Report> reports;
   read_each(recording, Piece::REPORT, steps, [&](BytesView object) {
-    const auto report = format::parse<format::Report>(object, "a room's report");
-    for (const format::Drop& drop : report.drops())
-      if (format::to_range(drop.steps()).overlaps(steps)) drops.push_back(drop);
+    reports.push_back(format::parse<format::Report>(object, "a room's report"));
   });
-  sort_drops(drops);
-  return drops;
-}
-
-void sort_drops(std::vector<format::Drop>& drops) {
-  std::ranges::stable_sort(drops, {}, [](const format::Drop& drop) {
-    return std::pair(drop.steps().first(), drop.client());
-  });
+  return format::drops_in(reports, steps);
 }
 
 Moment moment_at(rerun::Recording& recording, Step step, const rerun::PlayerOptions& player) {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "format/report.pb.h"
+#include "format/drops.hpp"
 #include "rerun/client_views/matcher.hpp"
 #include "rerun/process/player.hpp"
 #include "rerun/source/recording.hpp"
@@ -12,8 +12,6 @@
 // Fetches what a recording has from its clients. A piece that cannot be fetched is left out, which
 // makes some outcomes unknown but none wrong.
 namespace tickrec::client_views {
-
-constexpr Step kLastPossibleStep(uint64_t{1} << 62);
 
 struct Screenshot {
   uint32_t client = 0;
@@ -25,8 +23,6 @@ struct Screenshot {
 std::vector<Screenshot> screenshots_in(rerun::Recording& recording, StepRange steps);
 // What the room's reports say was dropped from `steps`, of any kind.
 std::vector<format::Drop> drops_in(rerun::Recording& recording, StepRange steps);
-// By step, and then by client.
-void sort_drops(std::vector<format::Drop>& drops);
 
 // Every client's side of one step.
 struct Moment {

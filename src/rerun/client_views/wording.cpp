@@ -4,28 +4,14 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.hpp"
+#include "format/drops.hpp"
 
 namespace tickrec::client_views {
 namespace {
 
-using format::Piece;
-
 std::string_view name_of(Fate fate) {
   constexpr std::array kNames = {"arrived", "late", "lost", "unknown"};
   return kNames[static_cast<size_t>(fate)];
-}
-
-std::string_view name_of(Piece::Kind kind) {
-  switch (kind) {
-    case Piece::SCREENSHOT:
-      return "screenshots";
-    case Piece::FRAMES:
-      return "frame_batches";
-    case Piece::LOG:
-      return "log_steps";
-    default:
-      return "checkpoints";
-  }
 }
 
 const char* late_note(Fate fate) { return fate == Fate::kLate ? " (late)" : ""; }
@@ -85,7 +71,7 @@ std::string to_text(const ClientView& view, Step step) {
 }
 
 std::string to_text(const format::Drop& drop) {
-  std::string kind(name_of(drop.kind()));
+  std::string kind(format::dropped_things(drop.kind()));
   std::ranges::replace(kind, '_', ' ');
   return fmt::format("{} {}{}, {}: {}", drop.count(), kind,
                      drop.client() != 0 ? fmt::format(" of client {}", drop.client()) : "",
@@ -120,19 +106,6 @@ Json to_json(const Screenshot& screenshot) {
 Json to_json(const std::vector<Screenshot>& screenshots) {
   Json list = Json::array();
   for (const Screenshot& screenshot : screenshots) list.push_back(to_json(screenshot));
-  return list;
-}
-
-Json to_json(const std::vector<format::Drop>& drops) {
-  Json list = Json::array();
-  for (const format::Drop& drop : drops) {
-    list.push_back({{"kind", name_of(drop.kind())},
-                    {"client", drop.client()},
-                    {"first_step", drop.steps().first()},
-                    {"last_step", drop.steps().last()},
-                    {"count", drop.count()},
-                    {"cause", drop.cause()}});
-  }
   return list;
 }
 

@@ -16,6 +16,5 @@ std::string to_text(const format::Drop& drop);
 Json to_json(const ClientView& view);
 Json to_json(const Screenshot& screenshot);
 Json to_json(const std::vector<Screenshot>& screenshots);
-Json to_json(const std::vector<format::Drop>& drops);
 
 }  // namespace tickrec::client_views

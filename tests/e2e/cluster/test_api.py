@@ -209,8 +209,13 @@ def test_metrics_name_every_recorder(cluster):
     assert 'tickrec_marks{state="lost"} 0' in lines
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md describes it")
 def test_a_route_has_every_field_of_show(make_cluster):
     cluster = make_cluster(recorders=3, gateways=1)
     [mark] = Recorded(cluster, 100, steps=200).marks
-    assert cluster.json("show", mark).keys() <= Client(cluster).json("GET", f"marks/{mark}").keys()
+    session = cluster.json("show", mark)["session"]
+    for kind, name in ("marks", mark), ("sessions", session):
+        def agree():
+            shown, got = cluster.json("show", name), Client(cluster).json("GET", f"{kind}/{name}")
+            assert shown.keys() <= got.keys()
+            return got["drops"] is not None and got["drops"] == shown["drops"]
+        wait_until(agree, "both have the room's last report")
