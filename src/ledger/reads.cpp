@@ -4,6 +4,7 @@
 #include "format/window.hpp"
 #include "ledger/forgotten_purges.hpp"
 #include "ledger/rows.hpp"
+#include "ledger/timing.hpp"
 
 namespace tickrec::ledger {
 namespace {
@@ -42,7 +43,7 @@ os::Task<protocol::GetStanding::Reply> read_standing(Client& client, MarkId mark
   ask_for(request, mark_key(mark));
   ask_for(request, bin_key(mark));
   ask_for_ends(request, mark);
-  const ReadLedger::Reply read = co_await client.read(request, std::chrono::seconds(1));
+  const ReadLedger::Reply read = co_await client.read(request, kSyncTime);
   protocol::GetStanding::Reply standing;
   standing.set_confirmed(read.confirmed());
   for (const protocol::LedgerRow& row : read.rows()) {

@@ -26,11 +26,11 @@ constexpr os::Duration kSplitsTime = 100ms;
 constexpr os::Duration kOtherHoldsTime = 250ms;
 // In a burst of new marks every holder is slow, and a survey for each would make that worse.
 constexpr os::Duration kCrowdedTime = 1s;
-// It is less than an election, since a re-run needs no quorum (rule 24).
-constexpr os::Duration kLedgerTime = 400ms;
+// A read waits behind the leader's disk. With no quorum the answer comes at once, unconfirmed, so
+// only a ledger that is slow or frozen takes this long.
+constexpr os::Duration kLedgerTime = 3s;
 // A gateway is in touch with the leader already, and must answer before a peer gives it up.
 constexpr os::Duration kLedgerTimeInGateway = 250ms;
-constexpr os::Duration kLedgerTimeIfBinned = 3s;  // By a holder's word.
 
 bool is_window(const format::Hold& hold) { return format::is_window(hold.purpose()); }
 bool is_splits(const format::Hold& hold) { return hold.purpose() == format::Hold::SPLITS; }
@@ -187,7 +187,7 @@ class MarkLookup {
   }
 
   os::Duration time_for_ledger() const {
-    if (std::ranges::any_of(answers_, &ListHolds::Reply::binned)) return kLedgerTimeIfBinned;
+    if (std::ranges::any_of(answers_, &ListHolds::Reply::binned)) return kLedgerTime;
     return caller_ == Locating::kGateway ? kLedgerTimeInGateway : kLedgerTime;
   }
 

@@ -144,6 +144,24 @@ TEST_F(WithoutGateways, WithATenthCutOffEveryMarkInReachIsFoundAndNoneIsSaidNotT
   EXPECT_THAT(refusal(MarkId().hex()), HasSubstr("30 of the recorders cannot be heard"));
 }
 
+TEST_F(WithoutGateways, AReleasedMarkIsRefusedThoughTheLedgerWaitsForSlowDisks) {
+  start({.recorder_machines = 5});
+  const MarkId released = save(0).id, edited = save(0).id;
+  universe.run_for(5s);
+  release(released);
+  for (const os::Address& recorder : addresses)
+    universe.storage(machine_of(recorder)).added_to_syncs = 1200ms;
+  protocol::EditMark edit;
+  edit.set_mark(edited.hex());
+  for (int turn = 0; turn < 10; ++turn) {
+    (*edit.mutable_facts())["owner"] = std::to_string(turn);
+    std::ignore = desk.run(
+        os::attempt(protocol::call(desk.host(), studio->gateway_addresses[0], edit, 50ms)));
+    EXPECT_THAT(refusal(released.hex()), HasSubstr("was released")) << turn;
+    universe.run_for(3s);
+  }
+}
+
 TEST_F(WithoutGateways, MarksAreRepairedWithNearlyHalfOfALargeFleetLost) {
   constexpr size_t kLost = 11;
   start({.recorder_machines = 24});
