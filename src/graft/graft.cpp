@@ -3,6 +3,7 @@
 #include <future>
 #include <set>
 
+#include "graft/addresses.hpp"
 #include "graft/globals.hpp"
 #include "graft/layouts.hpp"
 #include "graft/numbered_statics.hpp"
@@ -133,6 +134,12 @@ const Bytes& Graft::library() const { return parts_->library; }
 const Bytes& Graft::load_probe() const { return parts_->load_probe; }
 bool Graft::may_change_step_0() const { return parts_->may_change_step_0; }
 const std::vector<std::string>& Graft::new_globals() const { return parts_->findings.new_globals; }
+
+std::map<uint64_t, uint64_t> Graft::side_memory() const {
+  if (new_globals().empty()) return {};
+  const Addresses addresses(*parts_->placement);
+  return {{addresses.side_address(), addresses.side_bytes()}};
+}
 
 bool Graft::is_near_a_change(const elf::Symbol& variable) const {
   return parts_->near_a_change.overlaps(variable.address);

@@ -2,6 +2,7 @@
 // recorded build had it. The recorded world then suits it as it is. docs/internals/graft.md
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -52,9 +53,11 @@ class Graft {
   // Whether a function that names this variable of the recorded build uses anything that the patch
   // changes, or is called by a changed one.
   bool is_near_a_change(const elf::Symbol& variable) const;
-  // The paths of the globals in side memory. That is outside the world, so it is neither hashed nor
-  // kept in a snapshot: each new process has their first values.
+  // The paths of the globals in side memory. That is outside the world, so it is not hashed, and
+  // each new process has their first values.
   const std::vector<std::string>& new_globals() const;
+  // Its size, by its address. Empty if there is none. There must be no obstacles().
+  std::map<uint64_t, uint64_t> side_memory() const;
 
  private:
   struct Parts;

@@ -65,6 +65,7 @@ Replay::Replay(const format::SessionInfo& session, Snapshot snapshot, StepRange 
   first_answers_ = std::move(snapshot.first_answers);
   own_answers_ = std::move(snapshot.own_answers);
   TICKREC_ASSERT(snapshot.changes.empty() || !options.watch);
+  side_memory_ = std::move(snapshot.side_memory);
   resume(std::move(snapshot.changes));
   was_played_ = snapshot.messages.has_value();
   if (snapshot.messages) answer_.set_messages(*snapshot.messages);
@@ -117,6 +118,10 @@ void Replay::resume(std::map<uint64_t, Bytes> changes) {
     player_->on_wanted_chunk([pager](size_t chunk) { return pager->supply(chunk); });
   }
   player_->send(resume);
+  for (const auto& [address, bytes] : side_memory_) {
+    write(address, bytes);
+    if (options_.watch) options_.side_globals[address] = bytes.size();
+  }
   run_ahead();
   take(player_->receive("while loading"));
 }
@@ -156,7 +161,8 @@ Snapshot Replay::snapshot() {
           .program = program_,
           .messages = was_played_ ? std::optional(answer_.messages()) : std::nullopt,
           .first_answers = first_answers_,
-          .own_answers = own_answers_};
+          .own_answers = own_answers_,
+          .side_memory = side_memory_};
 }
 
 bool Replay::is_in_later_part() const { return later_ && step_ > later_->start(); }

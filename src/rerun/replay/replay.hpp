@@ -52,6 +52,7 @@ struct Snapshot {
   std::shared_ptr<const std::map<uint64_t, Bytes>> own_answers;
   // What the step has in place of some bytes of `world`, by offset. It can then not be watched.
   std::map<uint64_t, Bytes> changes;
+  types::SideMemory side_memory;  // What its replay's `side_globals` held.
 
   // It must have a world and a program.
   types::WorldView view() const { return {*program, world->view()}; }
@@ -104,6 +105,7 @@ class Replay {
   // False for a step that was restored, whose messages are therefore not known.
   bool was_played() const { return was_played_; }
   types::WorldView world() const;
+  const types::SideMemory& side_memory() const { return side_memory_; }
   const types::Program& program() const;
   std::shared_ptr<const types::Program> shared_program() const { return program(), program_; }
   Sight sight();

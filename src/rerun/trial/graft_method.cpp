@@ -216,6 +216,7 @@ std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion)
   for (const std::string& path : graft->new_globals())
     start.started_afresh.push_back(printable(path));
   start.has_side_memory = start.comparing.has_side_memory = !graft->new_globals().empty();
+  start.side_memory = graft->side_memory();
   const GraftedPatch patch{
       [&occasion, grafted](const Snapshot& world) { return take_over(world, grafted, occasion); },
       [graft](const elf::Symbol& variable) { return graft->is_near_a_change(variable); }};

@@ -16,6 +16,8 @@ struct PatchedStart {
   std::vector<std::string> started_afresh;
   // Some of that lies outside the world. No hash or snapshot has it, so every play must start here.
   bool has_side_memory = false;
+  // All of it, for ReplayOptions::side_globals. Only such a replay's snapshots have it.
+  std::map<uint64_t, uint64_t> side_memory;
   // If set, it is asked after a play. An obstacle that shows only then voids the report.
   std::function<std::vector<Obstacle>(const Report&)> obstacles_behind;
   // A graft that opens a room of its own. The same hash then means the same world.

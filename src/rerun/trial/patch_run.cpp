@@ -154,6 +154,7 @@ std::unique_ptr<Replay> replay_to_show(Recording& recording, const Trial& trial,
   options.player = patch != nullptr ? patch->patch_player : trial.player;
   options.watch = true;
   options.verify = patch == nullptr;
+  if (patch != nullptr) options.side_globals = patch->start.value().side_memory;
   auto replay = patch != nullptr
                     ? std::make_unique<Replay>(recording.session(), patch->start.value().patched,
                                                trial.steps, options)

@@ -101,11 +101,12 @@ void Timeline::add(Replay& replay) {
     std::ranges::copy(now, before);
   }
   shown_ = replay.step();
-  const Moment& added =
-      moments_.emplace_back(Moment{replay.record(),
-                                   format::compress(answer.SerializeAsString()),
-                                   format::compress(change),
-                                   {answer.pages().begin(), answer.pages().end()}});
+  const Moment& added = moments_.emplace_back(Moment{replay.record(),
+                                                     format::compress(answer.SerializeAsString()),
+                                                     format::compress(change),
+                                                     {answer.pages().begin(), answer.pages().end()},
+                                                     replay.side_memory()});
+  for (const auto& [address, bytes] : added.side_memory) bytes_ += bytes.size();
   bytes_ += sizeof added + added.record.actions.capacity() + added.record.readings.capacity() +
             added.answer.capacity() + added.change.capacity() +
             added.pages.size() * sizeof(uint32_t);
@@ -138,7 +139,8 @@ types::WorldView Timeline::world(Step step) {
   while (shown_ < step) toggle(moment(++shown_));
   for (; shown_ > step; shown_ = shown_ - 1) toggle(moment(shown_));
   const types::WorldView largest(*program_, world_);
-  return {*program_, largest.world().substr(0, largest.header().world_bytes())};
+  return types::WorldView(*program_, largest.world().substr(0, largest.header().world_bytes()))
+      .with(moment(step).side_memory);
 }
 
 }  // namespace tickrec::rerun

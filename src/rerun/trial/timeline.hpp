@@ -39,6 +39,7 @@ class Timeline {
     Bytes answer;  // Both are compressed.
     Bytes change;
     std::vector<uint32_t> pages;
+    types::SideMemory side_memory;
   };
   void play(Recording& recording, const Trial& trial, const PatchRun* patch,
             std::optional<StepRange> drawn);
