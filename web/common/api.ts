@@ -1,6 +1,6 @@
 // Calls to the gateway that served this page. docs/api.md has the routes.
 import { sleep } from "./async";
-import { toast } from "./dom";
+import { messageOf, toast } from "./dom";
 import { address, type Params, ROOT } from "./router";
 
 const TOKEN_KEY = `tickrec.token${ROOT}`;
@@ -145,6 +145,13 @@ export async function change<T>(method: string, path: string, fields: object): P
     }
     await sleep(1000);
   }
+}
+
+/** As in "was not saved. Why". That a gateway changed nothing is said only of the last attempt. */
+export function failureText(error: unknown, done: string): string {
+  if (!mayPass(error)) return `was not ${done}. ${messageOf(error)}`;
+  const why = messageOf(error).replace(/^Nothing was changed: /, "");
+  return `may not be ${done}. ${messageOf(why)}`;
 }
 
 /** As `get`, but long integers arrive as BigInteger. */

@@ -62,10 +62,16 @@ export function problem(error: unknown): HTMLElement {
   return h("p", { className: "problem", role: "alert" }, messageOf(error));
 }
 
+const toasts = h("div", "toasts");
+
+/** Word of a failure stays its time, whatever is said after it. */
 export function toast(text: string, tone: "good" | "bad" = "good"): void {
-  document.querySelector(".toast")?.remove();
   const element = h("div", { className: `toast ${tone}`, role: "status" }, text);
-  document.body.append(element);
+  for (const earlier of toasts.querySelectorAll(".toast")) {
+    if (earlier.matches(".good") || earlier.isEqualNode(element)) earlier.remove();
+  }
+  toasts.append(element);
+  if (!toasts.isConnected) document.body.append(toasts);
   setTimeout(() => element.remove(), tone === "bad" ? 2 * TOAST_MS : TOAST_MS);
 }
 

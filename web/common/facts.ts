@@ -1,7 +1,8 @@
 // A mark's owner, status and ticket, edited in place.
-import { ApiError, change, get, mayPass } from "./api";
+import { ApiError, change, failureText, get, mayPass } from "./api";
 import type { Watched } from "./async";
-import { h, messageOf, toast } from "./dom";
+import { h, toast } from "./dom";
+import { shortId, visible } from "./format";
 import type { Binding } from "./keys";
 import type { Mark, Me } from "./types";
 
@@ -61,7 +62,7 @@ export class FactsEditor {
     const path = `marks/${this.mark.value.id}`;
     const was = this.seen[key];
     const refusals = this.refusals[key];
-    this.inputs[key].value = this.seen[key] = value;
+    this.inputs[key].value = visible((this.seen[key] = value));
     this.inputs[key].classList.add("unsaved");
     this.inputs[key].title = "Not saved yet";
     this.unsaved++;
@@ -79,9 +80,11 @@ export class FactsEditor {
         const fresh = await get<Mark>(path, {}).catch(() => undefined);
         if (fresh) this.mark.set(fresh);
         if (error instanceof ApiError && !mayPass(error)) this.refusals[key]++;
-        const outcome = mayPass(error) ? "may not be saved" : "was not saved";
         if (!mayPass(error) || !fresh || (fresh.facts[key] ?? "") !== value)
-          toast(`The ${key} ${outcome}. ${messageOf(error)}`, "bad");
+          toast(
+            `Mark ${shortId(this.mark.value.id)}: The ${key} ${failureText(error, "saved")}`,
+            "bad",
+          );
         this.takeBack(key, value);
       }
       this.unsaved--;
@@ -96,7 +99,7 @@ export class FactsEditor {
     if (this.seen[key] !== value) return;
     this.seen[key] = this.mark.value.facts[key] ?? "";
     this.seenVersion[key] = this.mark.value.version;
-    if (this.inputs[key].value === value) this.inputs[key].value = this.seen[key];
+    if (this.inputs[key].value === visible(value)) this.inputs[key].value = visible(this.seen[key]);
   }
 
   private input(key: Key): HTMLInputElement {
@@ -104,7 +107,7 @@ export class FactsEditor {
     input.spellcheck = false;
     input.onchange = () => this.save(key, input.value.trim());
     input.onkeydown = (event) => {
-      if (event.key === "Escape") input.value = this.seen[key];
+      if (event.key === "Escape") input.value = visible(this.seen[key]);
       if (event.key === "Enter") input.blur();
     };
     input.onblur = () => this.show();
@@ -119,7 +122,7 @@ export class FactsEditor {
       this.inputs[key].classList.remove("unsaved");
       this.inputs[key].title = "";
       if (document.activeElement === this.inputs[key]) continue;
-      this.inputs[key].value = this.seen[key] = facts[key] ?? "";
+      this.inputs[key].value = visible((this.seen[key] = facts[key] ?? ""));
       this.seenVersion[key] = version;
     }
     this.inputs.status.dataset["status"] = facts["status"] ?? "";

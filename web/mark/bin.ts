@@ -1,19 +1,29 @@
 // Releasing a mark, and bringing it back from the bin.
-import { change, get, mayPass } from "../common/api";
+import { change, failureText, get, mayPass } from "../common/api";
 import { poll, type Watched } from "../common/async";
-import { button, h, messageOf, toast, userText } from "../common/dom";
+import { button, h, toast, userText } from "../common/dom";
 import { editsSent } from "../common/facts";
-import { dateTime } from "../common/format";
+import { dateTime, shortId } from "../common/format";
 import { navigate } from "../common/router";
 import type { Mark, Release } from "../common/types";
 
 /** Shows the mark afresh, whatever the outcome, unless the user has left it. */
-function changeButton(label: string, done: string, send: () => Promise<unknown>): HTMLElement {
+function changeButton(
+  id: string,
+  label: "Release" | "Restore",
+  send: () => Promise<unknown>,
+): HTMLElement {
+  // With no answer, only the mark itself can tell.
+  const isDone = async () => {
+    const fresh = await get<Mark>(`marks/${id}`, {}).catch(() => undefined);
+    return fresh && Boolean(fresh.released) === (label === "Release");
+  };
   const run = async () => {
     element.disabled = true;
-    await send().catch((error: unknown) =>
-      toast(`It ${mayPass(error) ? "may not be" : "was not"} ${done}. ${messageOf(error)}`, "bad"),
-    );
+    await send().catch(async (error: unknown) => {
+      if (mayPass(error) && (await isDone())) return;
+      toast(`Mark ${shortId(id)} ${failureText(error, `${label.toLowerCase()}d`)}`, "bad");
+    });
     if (element.isConnected) navigate(location.href, "replace");
   };
   const element = button(label.toLowerCase(), () => void run(), label);
@@ -21,7 +31,7 @@ function changeButton(label: string, done: string, send: () => Promise<unknown>)
 }
 
 export function releaseButton(mark: Watched<Mark>): HTMLElement {
-  const element = changeButton("Release", "released", async () => {
+  const element = changeButton(mark.value.id, "Release", async () => {
     await editsSent(); // Or the user's own edit would count as one that they have not seen.
     await change("DELETE", `marks/${mark.value.id}`, { version: mark.value.version });
   });
@@ -60,9 +70,7 @@ export function releasedNotice(mark: Mark, { by, unix_ms, until_unix_ms }: Relea
             "",
             `It can be restored until ${dateTime(until_unix_ms)}, unless the bin fills up.`,
           ),
-          changeButton("Restore", "restored", () =>
-            change("POST", `marks/${id}/restore`, { version }),
-          ),
+          changeButton(id, "Restore", () => change("POST", `marks/${id}/restore`, { version })),
         ];
   return h(
     "div",

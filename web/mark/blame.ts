@@ -2,6 +2,7 @@
 import { persist } from "../common/api";
 import { button, type Child, fill, h, messageOf, problem, userText } from "../common/dom";
 import { count, frameText, stepsText } from "../common/format";
+import { address } from "../common/router";
 import type { Blame, Write } from "../common/types";
 import { blameCommand, commandLine } from "./commands";
 import type { Rerun } from "./rerun";
@@ -47,6 +48,26 @@ function answerOf(scene: Scene, blame: Blame): Child[] {
   ];
 }
 
+const MOST_KEPT = 50;
+
+/** The last answer about each value of each build, for whoever comes back to it. */
+const kept = new Map<string, { step: number; blame: Blame }>();
+
+function keyOf({ chosen, path }: Scene, { options: { mark, build, afresh } }: Rerun): string {
+  return address(mark, { build, afresh, from: chosen?.first, path: path.value });
+}
+
+function keep(key: string, step: number, blame: Blame): void {
+  kept.delete(key);
+  kept.set(key, { step, blame });
+  for (const oldest of [...kept.keys()].slice(0, -MOST_KEPT)) kept.delete(oldest);
+}
+
+function titled({ films }: Scene, side: number, step: number, ...answer: Child[]): HTMLElement {
+  const title = films[1] ? `${SIDES[side]}: last write` : "Last write";
+  return h("div", "", h("h3", "", `${title} up to step ${step}`), ...answer);
+}
+
 /** An answer names the step that it looks back from, and stays while the playhead moves. */
 export class BlameSection {
   private readonly answers = h("div", "");
@@ -63,7 +84,14 @@ export class BlameSection {
   }
 
   offer(): void {
+    if (!this.element.hidden) return;
     this.element.hidden = false;
+    const { scene } = this;
+    const earlier = scene.films.map(({ rerun }, side) => {
+      const one = kept.get(keyOf(scene, rerun));
+      return one && titled(scene, side, one.step, ...answerOf(scene, one.blame));
+    });
+    if (earlier.every(Boolean)) fill(this.answers, ...earlier);
   }
 
   /** This also ends the worker's play. */
@@ -78,12 +106,12 @@ export class BlameSection {
     this.asking.abort();
     this.asking = new AbortController();
     const { films } = this.scene;
-    const title = (side: number) => (films[1] ? `${SIDES[side]}: last write` : "Last write");
-    fill(this.answers, ...films.map(({ rerun }, side) => this.askOf(rerun, title(side))));
+    fill(this.answers, ...films.map(({ rerun }, side) => this.askOf(rerun, side)));
   }
 
-  private askOf(rerun: Rerun, title: string): HTMLElement {
+  private askOf(rerun: Rerun, side: number): HTMLElement {
     const { scene } = this;
+    const key = keyOf(scene, rerun);
     const { signal } = this.asking;
     const step = rerun.lastWorldBy(scene.playhead.step.value);
     const answer = h("div", "", h("div", "loading"));
@@ -92,12 +120,15 @@ export class BlameSection {
       () => rerun.blame(step, scene.path.value, signal),
       (error) => fill(answer, problem(`${messageOf(error)}. Trying again…`)),
     ).then(
-      (blame) => fill(answer, ...answerOf(scene, blame)),
+      (blame) => {
+        keep(key, step, blame);
+        fill(answer, ...answerOf(scene, blame));
+      },
       (error: unknown) => {
         const command = blameCommand(scene, step, Boolean(rerun.options.build));
         fill(answer, problem(error), commandLine(command));
       },
     );
-    return h("div", "", h("h3", "", `${title} up to step ${step}`), answer);
+    return titled(scene, side, step, answer);
   }
 }

@@ -55,6 +55,8 @@ export function patchChooser({ mark, signal }: Scene): HTMLElement {
     chooser.disabled = true;
     fill(chooser, `Re-running with ${file.name}…`);
     try {
+      if (file.size === 0)
+        throw new Error(`The file ${file.name} is empty. Is it still being built?`);
       const report = await send<Report>("POST", `marks/${id}/rerun/report`, {}, file);
       last = { key: address(id, { build: report.build }), report };
       if (!signal.aborted) navigate(address(`/marks/${id}`, { build: report.build }));

@@ -108,8 +108,8 @@ export class MarkRows {
     return index >= 0;
   }
 
-  /** Refreshes the rows that are not edited meanwhile. Returns how many marks have no row. */
-  async update(listing: Promise<MarkList>): Promise<number> {
+  /** Refreshes the rows that are not edited meanwhile. Returns the marks that have no row. */
+  async update(listing: Promise<MarkList>): Promise<Mark[]> {
     const rows = this.rows.map((row) => ({ row, before: row.mark.value }));
     const fresh = new Map((await listing).marks.map((mark) => [mark.id, mark]));
     for (const { row, before } of rows) {
@@ -119,7 +119,7 @@ export class MarkRows {
       if (now && row.mark.value === before) row.mark.set(now);
     }
     await Promise.all([...this.inSight].map((row) => this.updateIfUnlisted(row)));
-    return fresh.size;
+    return [...fresh.values()];
   }
 
   private async updateIfUnlisted({ mark, isListed }: Row): Promise<void> {

@@ -46,9 +46,12 @@ class Results {
   pauseMs: number = PAUSE_LIMITS_MS[0];
   private params: Params = {};
   private grouping = "";
+  /** When the newest mark of the next page may have been made. */
+  private nextPageMs = -Infinity;
   private showing = new AbortController();
   private readonly news = h("span", "");
   private readonly total = h("strong", "");
+  private readonly share = h("span", "dim");
   private readonly age = h("span", "dim age");
   private readonly silence = h("span", "");
 
@@ -87,16 +90,22 @@ class Results {
     const { rows } = this;
     if (!rows || rows.isEmpty) return this.draw(await this.load(signal), signal);
     const listing = this.search(signal);
-    const fresh = await rows.update(listing);
+    const unshown = await rows.update(listing);
     if (rows !== this.rows) return;
-    this.showCounts(await listing);
+    this.showCounts(await listing, (await listing).marks.length - unshown.length);
+    // The others have moved up from the next page.
+    const fresh = unshown.filter((mark) => mark.made_unix_ms > this.nextPageMs).length;
     const isRegrouped =
-      fresh === 0 &&
+      unshown.length === 0 &&
       this.grouping !== "" &&
       (await this.arrange(await listing, signal)).grouping !== this.grouping;
     if (rows !== this.rows) return;
-    const label = isRegrouped ? "Show new groups" : `Show ${count(fresh, "new mark")}`;
-    fill(this.news, (fresh > 0 || isRegrouped) && button("primary", () => void this.show(), label));
+    const marks = fresh > 0 ? count(fresh, "new mark") : count(unshown.length, "older mark");
+    const label = isRegrouped ? "Show new groups" : `Show ${marks}`;
+    fill(
+      this.news,
+      (unshown.length > 0 || isRegrouped) && button("primary", () => void this.show(), label),
+    );
   }
 
   private async load(signal: AbortSignal): Promise<Page> {
@@ -124,9 +133,10 @@ class Results {
     return list;
   }
 
-  private showCounts({ total, silent_recorders, ledger }: MarkList): void {
+  private showCounts({ total, silent_recorders, ledger }: MarkList, shown: number): void {
     const silent = `${count(silent_recorders, "recorder")} silent`;
     fill(this.total, count(total, "mark"));
+    fill(this.share, total > shown && `${shown} on this page`);
     fill(
       this.silence,
       silent_recorders > 0 && badge("warn", "Marks that only they hold may be missing", silent),
@@ -136,21 +146,22 @@ class Results {
 
   /** The selection of `before` carries over, or none does: a key must never edit another mark. */
   private draw({ list, sections, grouping }: Page, signal: AbortSignal, before?: MarkRows): void {
-    const { marks, total, next } = list;
+    const { marks, next } = list;
     const page = (after: string, label: string) =>
       link(address("/", { ...this.params, after }), "button", label);
     const pages = () => [
       Boolean(this.params["after"]) && page("", "← Newest"),
       next && page(next, "Older →"),
     ];
-    this.showCounts(list);
+    this.showCounts(list, marks.length);
+    this.nextPageMs = (next && marks.at(-1)?.made_unix_ms) || -Infinity;
     this.grouping = grouping;
     this.rows = new MarkRows(sections, signal);
     fill(this.news);
     fill(
       this.summary,
       this.total,
-      total > marks.length && h("span", "dim", `${marks.length} on this page`),
+      this.share,
       this.age,
       this.silence,
       this.news,

@@ -1,7 +1,7 @@
 """The page shows no failure as a value, and no old state as the present one."""
 import json
+from contextlib import contextmanager
 
-import pytest
 from selenium.webdriver import Keys
 
 import test_web
@@ -15,8 +15,6 @@ from workshop import Workshop, edited, mark_in, world
 
 browser, cluster = test_web.browser, test_web.cluster
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError,
-                         reason="journal/bugs/page-has-rough-edges.md")
 # The page's changes are sent only once the test calls send().
 HOLD_CHANGES = """
 const [real, sent] = [window.fetch, new Promise((resolve) => (window.send = resolve))];
@@ -24,6 +22,22 @@ window.fetch = async (url, init) => {
     if (init?.method === "PATCH") await sent;
     return real(url, init);
 };"""
+
+OUT_OF_REACH = """
+return [...document.querySelectorAll("header :is(a, button, input), .mark-row :is(input, code)")]
+    .filter((one) => one.getBoundingClientRect().right > Math.min(
+        innerWidth, (one.closest(".panel") ?? document.body).getBoundingClientRect().right))
+    .map((one) => one.outerHTML);"""
+
+
+@contextmanager
+def window_of(browser, width):
+    browser.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", {
+        "width": width, "height": 800, "deviceScaleFactor": 1, "mobile": False})
+    try:
+        yield
+    finally:
+        browser.driver.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
 
 
 def open_list(cluster, browser, *steps):
@@ -142,7 +156,6 @@ def test_the_lists_address_takes_the_apis_parameters(cluster, browser):
     browser.find("input[name=short_without]")
 
 
-@OPEN
 def test_each_refused_edit_has_a_message(cluster, browser):
     marks = open_list(cluster, browser, 100, 150)
     browser.driver.execute_script(HOLD_CHANGES)
@@ -151,10 +164,10 @@ def test_each_refused_edit_has_a_message(cluster, browser):
         cluster.tickrec("edit", mark, "--status", "open")
     browser.driver.execute_script("send()")
     wait_until(lambda: not browser.all(".unsaved"), "both are answered")
-    assert " ".join(browser.texts(".toast")).count("not saved") == 2
+    assert sorted(text.split(": The status was not saved")[0] for text in browser.texts(".toast")
+                  ) == sorted(f"Mark {mark[:10]}" for mark in marks)
 
 
-@OPEN
 def test_a_duplicate_that_is_opened_again_leaves_its_group(cluster):
     room = Recorded(cluster, 100, 150, steps=200)
     one, two = room.marks
@@ -165,15 +178,13 @@ def test_a_duplicate_that_is_opened_again_leaves_its_group(cluster):
     assert cluster.json(*listing)["groups"] == before
 
 
-@OPEN
 def test_a_note_shows_at_a_phones_width(cluster, browser):
     open_list(cluster, browser, 100)
-    browser.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", {
-        "width": 390, "height": 800, "deviceScaleFactor": 1, "mobile": False})
-    assert browser.find(".mark-row .note").size["width"] > 50
+    with window_of(browser, 390):
+        assert browser.find(".mark-row .note").size["width"] > 50
+        assert browser.driver.execute_script(OUT_OF_REACH) == []
 
 
-@OPEN
 def test_an_empty_build_is_refused_in_plain_words(cluster, browser, tmp_path):
     [mark] = Recorded(cluster, 100, steps=200).marks
     open_mark(cluster, browser, mark)
@@ -182,7 +193,6 @@ def test_an_empty_build_is_refused_in_plain_words(cluster, browser, tmp_path):
     assert "GET" not in wait_until(lambda: browser.texts(".toast, .problem"), "it is refused")[0]
 
 
-@OPEN
 def test_blames_answer_is_there_after_going_back(cluster, browser, tmp_path):
     game = Workshop(tmp_path).build(world("int sum = 0;", "sum += 1;"))
     open_mark(cluster, browser, mark_in(cluster, game, 100, lead=50), "?path=sum")
@@ -193,3 +203,62 @@ def test_blames_answer_is_there_after_going_back(cluster, browser, tmp_path):
     browser.driver.back()
     browser.find(".blame:not([hidden])")
     assert browser.all(".blame h3")
+
+
+def test_a_comparison_made_afresh_shows_its_own_writes_and_fits_any_window(cluster, browser,
+                                                                            tmp_path):
+    source = world("int killed = 0;", "killed += n % 100 == 0;", "/**/")
+    game, patch = Workshop(tmp_path).build_all(source, edited(
+        source, "/**/", "int g_calls;", "killed +=", "if (++g_calls == 130) killed += 7; killed +="))
+    mark = mark_in(cluster, game, 1200)
+    open_mark(cluster, browser, mark)
+    browser.find("input[type=file]").send_keys(str(patch))
+    browser.find("button.afresh")
+    for width in 1280, 390:
+        with window_of(browser, width):
+            assert browser.driver.execute_script(OUT_OF_REACH) == []
+    browser.click("button.afresh")
+    browser.expect(".difference h2", "step 1030")
+    here = browser.driver.current_url.split("&step")[0]
+    for step, path, change in [(1030, "killed", "Step 1030: 10 → 17"),
+                               (1150, "killed", "Step 1100: 17 → 18"),
+                               (1150, "g_calls", "Step 1150: 249 → 250")]:
+        browser.driver.get(f"{here}&step={step}&path={path}")
+        browser.click(".blame:not([hidden]) > button")
+        browser.expect(".blame .change", change)
+        assert path == "g_calls" or "game.cpp" in browser.texts(".blame .culprit")[1]
+
+
+def test_a_release_whose_answers_are_all_lost_is_not_doubted(cluster, browser):
+    [mark] = Recorded(cluster, 100, steps=200).marks
+    open_mark(cluster, browser, mark)
+    browser.driver.execute_script("""
+        const real = fetch;
+        window.fetch = async (address, init) => {
+          const answer = await real(address, init);
+          if (init?.method === "DELETE") throw new TypeError("lost");
+          return answer;
+        }""")
+    browser.click("button.release")
+    browser.expect(".notice", "This mark was released")
+    assert browser.texts(".toast") == []
+
+
+def test_a_ticket_cannot_reverse_its_text(cluster, browser):
+    [mark] = open_list(cluster, browser, 100)
+    cluster.tickrec("edit", mark, "--ticket", "bug\u202e21")
+    wait_until(lambda: browser.value(".facts .ticket") == r"bug\u202e21", "it is spelt out")
+
+
+def test_marks_that_move_up_from_the_next_page_are_not_called_new(cluster, browser):
+    room = Recorded(cluster, 100, 120, 140, steps=200)
+    sign_in(browser, cluster)
+    browser.driver.execute_script("""
+        const real = fetch;
+        window.fetch = (address, init) => real(address.replace("limit=200", "limit=2"), init);
+        history.pushState(null, "", arguments[0]);
+        dispatchEvent(new Event("popstate"));""", f"/?room={room.name}")
+    browser.expect(".list-summary", "2 on this page")
+    cluster.tickrec("release", cluster.json("marks", "--room", room.name)["marks"][0]["id"])
+    browser.expect(".list-summary button", "Show 1 older mark")
+    browser.expect(".list-summary", "1 on this page")

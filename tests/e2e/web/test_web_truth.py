@@ -221,6 +221,7 @@ def test_with_half_the_machines_silent_the_page_says_what_it_cannot_know(make_cl
     browser.expect(".list-summary .badge", "edits and releases may be")
     browser.press("a")
     browser.expect(".toast", "The owner may not be saved")
+    assert "othing was changed" not in " ".join(browser.texts(".toast"))
     assert browser.value(".facts .owner") == ""
 
     for recorder in cluster.recorders[:3]:
