@@ -29,6 +29,10 @@ constexpr os::Duration kCrowdedTime = 1s;
 // A read waits behind the leader's disk. With no quorum the answer comes at once, unconfirmed, so
 // only a ledger that is slow or frozen takes this long.
 constexpr os::Duration kLedgerTime = 3s;
+// Slow disks also make the keepers lose their leader again and again. So it is asked anew, for
+// longer, about a mark that seems to be in the bin.
+constexpr os::Duration kLedgerTimeIfBinned = 10s;
+constexpr os::Duration kPauseBeforeAskingAgain = 100ms;
 // A gateway is in touch with the leader already, and must answer before a peer gives it up.
 constexpr os::Duration kLedgerTimeInGateway = 250ms;
 
@@ -59,7 +63,7 @@ class MarkLookup {
       ask_holders();
       const os::Time now = host_.loop.now();
       const os::Time ledger_deadline = start + time_for_ledger();
-      const bool awaits_ledger = !standing_ && now < ledger_deadline;
+      const bool awaits_ledger = (!standing_ || doubts_release()) && now < ledger_deadline;
       LocateMark::Reply reply = gather();
       os::Time wake = os::kNever;
       if (!reply.holds().empty() && (silent_ || !is_survey_due(reply))) {
@@ -85,10 +89,20 @@ class MarkLookup {
   bool is_confirmed() const { return standing_ && standing_->confirmed(); }
 
   os::Task<> hear_ledger(os::Task<GetStanding::Reply> standing) {
-    os::Outcome<GetStanding::Reply> heard = co_await os::attempt(std::move(standing));
-    standing_ = heard ? std::move(*heard) : GetStanding::Reply();
-    found_.mutable_matches(0)->mutable_tombstones()->MergeFrom(standing_->tombstones());
-    changed_.notify();
+    for (;;) {
+      os::Outcome<GetStanding::Reply> heard = co_await os::attempt(std::move(standing));
+      standing_ = heard ? std::move(*heard) : GetStanding::Reply();
+      is_said_to_be_binned_ = is_said_to_be_binned_ || standing_->has_binned();
+      found_.mutable_matches(0)->mutable_tombstones()->MergeFrom(standing_->tombstones());
+      changed_.notify();
+      while (!doubts_release()) co_await changed_.wait();
+      co_await os::sleep(host_.loop, kPauseBeforeAskingAgain);
+      standing = seeds_.standing_of(mark_.bytes());
+    }
+  }
+
+  bool doubts_release() const {
+    return caller_ == Locating::kCommand && is_said_to_be_binned_ && !is_confirmed();
   }
 
   // A purge is for good, but only a quorum can say that a mark is still in the bin.
@@ -141,6 +155,7 @@ class MarkLookup {
       was_dropped_ = true;
     } else {
       answer->mutable_recorder()->set_address(holder);
+      is_said_to_be_binned_ = is_said_to_be_binned_ || answer->binned();
       first_answer_ = std::min(first_answer_, host_.loop.now());
       answers_.push_back(std::move(*answer));
     }
@@ -187,8 +202,9 @@ class MarkLookup {
   }
 
   os::Duration time_for_ledger() const {
-    if (std::ranges::any_of(answers_, &ListHolds::Reply::binned)) return kLedgerTime;
-    return caller_ == Locating::kGateway ? kLedgerTimeInGateway : kLedgerTime;
+    if (caller_ == Locating::kGateway)
+      return is_said_to_be_binned_ ? kLedgerTime : kLedgerTimeInGateway;
+    return is_said_to_be_binned_ ? kLedgerTimeIfBinned : kLedgerTime;
   }
 
   os::Duration time_for_stragglers(const LocateMark::Reply& reply) const {
@@ -268,7 +284,8 @@ class MarkLookup {
   const MarkId mark_;
   const unsigned unasked_;  // Silent recorders that may be holders too.
   std::optional<GetStanding::Reply> standing_;
-  bool was_dropped_ = false;  // By a recorder that was named as a holder.
+  bool was_dropped_ = false;           // By a recorder that was named as a holder.
+  bool is_said_to_be_binned_ = false;  // By a holder or a keeper, which may have missed an undo.
   bool surveying_ = false;
   std::optional<unsigned> silent_;  // Set once everybody has been asked.
   std::set<os::Address> asked_;

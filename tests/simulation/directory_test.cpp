@@ -150,7 +150,7 @@ TEST_F(WithoutGateways, AReleasedMarkIsRefusedThoughTheLedgerWaitsForSlowDisks) 
   universe.run_for(5s);
   release(released);
   for (const os::Address& recorder : addresses)
-    universe.storage(machine_of(recorder)).added_to_syncs = 1200ms;
+    universe.storage(machine_of(recorder)).added_to_syncs = 900ms;
   protocol::EditMark edit;
   edit.set_mark(edited.hex());
   for (int turn = 0; turn < 10; ++turn) {

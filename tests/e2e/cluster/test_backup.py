@@ -348,7 +348,8 @@ def test_a_wrong_or_busy_folder_is_left_alone(make_small, folder):
 def test_an_older_backup_revives_no_value_that_a_newer_one_has_left_behind(make_small, tmp_path):
     old, new = make_small(), make_small()
     mark, = record(old, 100)
-    for name, owner, status in ("first", "", "open"), ("second", "ana", "ignored"), ("last", "", "open"):
+    for name, owner, status in [("first", "", "open"), ("second", "ana", "ignored"),
+                                ("last", "", "open")]:
         old.tickrec("edit", mark, "--owner", owner, "--status", status)
         back_up(old, tmp_path / name)
     for name in "first", "last", "second":

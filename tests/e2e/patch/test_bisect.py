@@ -204,7 +204,8 @@ def test_an_untracked_file_of_the_users_is_never_overwritten(tmp_path: Path) -> 
 
 def test_a_submodule_is_put_back_on_its_branch(tmp_path: Path) -> None:
     engine, project = Project(tmp_path, (), ()), Project(tmp_path)
-    project.git("-c", "protocol.file.allow=always", "submodule", "add", str(engine.folder), "engine")
+    project.git("-c", "protocol.file.allow=always", "submodule", "add", str(engine.folder),
+                "engine")
     for version, edit in ("c0", ()), ("c1", BUG), ("main", ()):
         project.git("-C", "engine", "checkout", version)
         project.git("add", "engine")

@@ -220,8 +220,8 @@ def test_a_meshs_indices_are_not_taken_for_pointers(doctor, tmp_path, storage):
 @pytest.mark.parametrize("steps", [(), ("--steps", 40)], ids=["all", "named"])
 def test_the_recorded_crash_is_no_fault_of_recording(doctor, tmp_path, steps):
     shop = Workshop(tmp_path)
-    game, earlier = shop.build_all(*(world("int sum = 0;", f"if (++sum == {step}) __builtin_trap();")
-                                     for step in (40, 30)))
+    game, earlier = shop.build_all(
+        *(world("int sum = 0;", f"if (++sum == {step}) __builtin_trap();") for step in (40, 30)))
     file = shop.play(game, 100, crashes=True)
     assert doctor(game, "--like", file, *steps, code=OK)["steps"] == 39
     assert "crash" in faults(doctor(earlier, "--like", file, *steps, code=CHECK_FAILED))

@@ -205,11 +205,12 @@ def test_blames_answer_is_there_after_going_back(cluster, browser, tmp_path):
     assert browser.all(".blame h3")
 
 
-def test_a_comparison_made_afresh_shows_its_own_writes_and_fits_any_window(cluster, browser,
-                                                                            tmp_path):
+def test_a_comparison_made_afresh_shows_its_own_writes_and_fits_any_window(
+        cluster, browser, tmp_path):
     source = world("int killed = 0;", "killed += n % 100 == 0;", "/**/")
     game, patch = Workshop(tmp_path).build_all(source, edited(
-        source, "/**/", "int g_calls;", "killed +=", "if (++g_calls == 130) killed += 7; killed +="))
+        source, "/**/", "int g_calls;",
+        "killed +=", "if (++g_calls == 130) killed += 7; killed +="))
     mark = mark_in(cluster, game, 1200)
     open_mark(cluster, browser, mark)
     browser.find("input[type=file]").send_keys(str(patch))
