@@ -131,8 +131,10 @@ def test_a_backup_through_an_old_gateway_has_the_revocations(tmp_path, request):
         server.arguments[0] = str(OLD_BIN / "tickrec")
         server.start()
     cluster.wait_for_ledger()
-    token = "ab" * 10
-    cluster.tickrec("revoke", token)
+    stolen = tmp_path / "stolen.toml"
+    stolen.write_text(cluster.tickrec("token", "thief", "--dir", cluster.folder).stdout)
+    revoked = cluster.tickrec("revoke", stolen).stdout
     cluster.tickrec("backup", tmp_path / "backup")
     [file] = (tmp_path / "backup").glob("revoked-*.json")
-    assert json.loads(file.read_text())["tokens"] == [token]
+    [token] = json.loads(file.read_text())["tokens"]
+    assert token in revoked
