@@ -31,7 +31,7 @@ constexpr os::Duration kCrowdedTime = 1s;
 constexpr os::Duration kLedgerTime = 3s;
 // Slow disks also make the keepers lose their leader again and again. So it is asked anew, for
 // longer, about a mark that seems to be in the bin.
-constexpr os::Duration kLedgerTimeIfBinned = 10s;
+constexpr os::Duration kLedgerTimeIfBinned = 5s;
 constexpr os::Duration kPauseBeforeAskingAgain = 100ms;
 // A gateway is in touch with the leader already, and must answer before a peer gives it up.
 constexpr os::Duration kLedgerTimeInGateway = 250ms;
