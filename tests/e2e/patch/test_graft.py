@@ -14,8 +14,9 @@ def grafter(tmp_path):
     return Grafter(tmp_path)
 
 
-# The first is no game. The others wait for a debugger, and for a second core.
-UNPLAYABLE = {"libmisfit_helper", "crew_waiting", "gang"}
+# The first is no game. The next two wait for a debugger, and for a second core. The last has a
+# thread that writes its world, so two runs agree only by chance.
+UNPLAYABLE = {"libmisfit_helper", "crew_waiting", "gang", "patient_second_thread"}
 GAMES = sorted(path.relative_to(BUILD) for folder in ("games", "tests")
                for path in (BUILD / folder).rglob("*.so") if path.stem not in UNPLAYABLE)
 PARTS = 12
