@@ -7,7 +7,7 @@ Kind: wrong answers. State: fixed.
 
 **Cause.** Each hook kept a hand-picked set of registers.
 
-**Fix.** The entry hook uses no register, and both hooks keep all through one routine. Switches and imports clear the upper parts, so dead values do not depend on libc. `-mvzeroupper` was tried first: g++ 12 ignores it below `-O2`. AVX-512's `%zmm16` to `%zmm31` and its masks are still not kept: glibc leaves its own data there.
+**Fix.** The entry hook uses no register, and both hooks keep all through one routine. Switches and imports clear the upper parts, so dead values do not depend on libc. `-mvzeroupper` was tried first: g++ 12 ignores it below `-O2`. AVX-512's other registers are [partly open](open-in-servers.md).
 
 **Cost.** A `vzeroupper` for each import and switch of a server.
 

@@ -19,6 +19,9 @@ HEAD = """
     std::atomic<bool> ready;
 """
 NEEDS_AVX = pytest.mark.skipif("avx2" not in Path("/proc/cpuinfo").read_text(), reason="no AVX2")
+NEEDS_AVX512 = pytest.mark.skipif("avx512vl" not in Path("/proc/cpuinfo").read_text(),
+                                  reason="no AVX-512")
+KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
 
 def expect_as_plain(servers, text, *options):
@@ -62,6 +65,42 @@ def test_threads_keep_their_numbers_while_they_spin(servers, value, options):
           for (const Value& result : results)
             printf("%g\\n", (double)result{"[3]" if options else ""});
         }}""", "-O2", *options)
+
+
+@NEEDS_AVX512
+@pytest.mark.parametrize("compiler", ["g++", pytest.param("clang++-19", marks=KNOWN_ISSUE)])
+def test_and_more_of_them_than_avx2_has_registers_for(servers, compiler):
+    numbers = range(24)
+    servers.expect_as_plain(servers.build_text("server.cpp", HEAD + f"""
+        volatile bool go;
+        volatile double seeds[] = {{2, 3}};
+        double results[2];
+        void work(int which) {{
+          {" ".join(f"double v{n} = seeds[which];" for n in numbers)}
+          while (!go) continue;
+          results[which] = {" + ".join(f"v{n} * seeds[0]" for n in numbers)};
+        }}
+        int main() {{
+          std::thread one(work, 0), two(work, 1);
+          usleep(200000), go = true;
+          one.join(), two.join();
+          printf("%g %g\\n", results[0], results[1]);
+        }}""", "-O2", "-mavx512vl", compiler=compiler))
+
+
+@KNOWN_ISSUE
+def test_the_thread_that_ends_steps_may_count_its_polls(servers):
+    """It gives up after so many that any other thread would have run."""
+    expect_as_plain(servers, """
+        volatile bool is_asked, is_done;
+        [[gnu::noipa]] bool has_answer() { return is_done; }
+        int main() {
+          tickrec_end_step();
+          std::thread([] { while (!is_asked) usleep(1000); is_done = true; }).detach();
+          is_asked = true;
+          for (long tries = 0; !has_answer() && tries < 1000000000; ++tries) continue;
+          puts(is_done ? "answered" : "gave up");
+        }""")
 
 
 @NEEDS_AVX

@@ -249,3 +249,24 @@ def test_a_library_may_have_versions_of_a_symbol(servers):
 def test_the_first_link_may_fold_functions(servers):
     make(servers, 1, "$CC main.o rules.o -fuse-ld=gold -Wl,--icf=all -o server")
     servers.expect_as_plain(servers.folder / "server")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_another_file_of_a_modules_name_is_not_taken_for_it(servers):
+    shell(servers, """mkdir 1 2; for n in 1 2; do $CC -shared -DN=$n game.c -o $n/game.so; done
+          $CC -DIN_ENGINE=0 main.c -o server""", main=OPENS_EACH, shared="",
+          game="int play(void) { return N; }")
+    done = servers.record(servers.folder / "server", servers.folder / "2/game.so", code=None,
+                          flags=[f"--module={servers.folder}/1/game.so"])
+    assert done.stdout != "1 0\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_cmake_may_optimise_across_a_static_library(servers):
+    (servers.folder / "CMakeLists.txt").write_text("""cmake_minimum_required(VERSION 3.20)
+        project(server C)
+        set(CMAKE_INTERPROCEDURAL_OPTIMIZATION ON)
+        add_library(rules STATIC rules.c)
+        add_executable(server main.c)
+        target_link_libraries(server rules)""")
+    make(servers, 1, "cmake -G Ninja . && ninja")
