@@ -39,6 +39,7 @@ static sigset_t* only(int number) {
 }
 static int handle(int number, int flags) {
   struct sigaction action = {.sa_handler = heard, .sa_flags = flags};
+  sigfillset(&action.sa_mask); /* Or the order of two handlers would be left open. */
   return sigaction(number, &action, NULL);
 }
 static int is_pending(int number) { sigset_t set; sigpending(&set); return sigismember(&set, number); }
