@@ -2,12 +2,14 @@
 
 #include <ranges>
 
+#include "base/limits.hpp"
 #include "base/readings.hpp"
 #include "base/text.hpp"
 #include "rerun/trial/graft_method.hpp"
 #include "sdk/capture/hasher.hpp"
 #include "state/hand_over/new_field_defaults.hpp"
 #include "state/scripts/retuning.hpp"
+#include "state/types/value.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -34,33 +36,54 @@ std::deque<StepRecord> steps_for_new_room(const Snapshot& recorded, const Occasi
   return steps;
 }
 
-// Debug information has no default values, so the build shows them in a room of its own.
-types::FirstValues learn_first_values(const Snapshot& recorded, const Occasion& occasion) {
-  types::NewFieldDefaults defaults(*recorded.program, *occasion.patched);
-  if (defaults.has_seen_enough()) return {};
+// Shows each step's world to `look`, until that returns false or the room cannot go on.
+void watch_new_room(types::Side side, const Snapshot& recorded, const Occasion& occasion,
+                    const std::function<bool(BytesView world, bool is_last)>& look) {
   const format::SessionInfo& session = occasion.recording.session();
+  const bool is_patch = side == types::kPatched;
   std::deque<StepRecord> steps = steps_for_new_room(recorded, occasion);
   const StepRange all{Step(0), steps.back().step};
   try {
     Replay room(session,
-                {.library = *occasion.trial.patched,
+                {.library = is_patch ? *occasion.trial.patched : recorded.library,
                  .log_cursor = LogCursor(std::move(steps)),
-                 .program = occasion.patched,
+                 .program = is_patch ? occasion.patched : recorded.program,
                  .seed = session.seed()},
-                all, {.player = occasion.patch_player.silent(), .watch = true, .verify = false});
-    defaults.look(room.world().world());
-    while (!room.at_end() && !defaults.has_seen_enough()) {
-      room.advance();
-      defaults.look(room.world().world());
-    }
+                all,
+                {.player = (is_patch ? occasion.patch_player : occasion.trial.player).silent(),
+                 .watch = true,
+                 .verify = false});
+    while (look(room.world().world(), room.at_end()) && !room.at_end()) room.advance();
   } catch (const Stopped&) {
-    return defaults.first_values();  // What it made until then still counts.
+    return;  // What it made until then still counts.
   } catch (const Unrecorded&) {
-    return defaults.first_values();
+    return;
   } catch (const Error& error) {
     if (error.cause() != Cause::kRefused) throw;
   }
+}
+
+// Debug information has no default values, so the build shows them in a room of its own.
+types::FirstValues learn_first_values(const Snapshot& recorded, const Occasion& occasion) {
+  types::NewFieldDefaults defaults(*recorded.program, *occasion.patched);
+  if (defaults.has_seen_enough()) return {};
+  watch_new_room(types::kPatched, recorded, occasion, [&](BytesView world, bool /*is_last*/) {
+    defaults.look(world);
+    return !defaults.has_seen_enough();
+  });
   return defaults.first_values();
+}
+
+Snapshot with_world(Snapshot snapshot, BytesView world) {
+  snapshot.hash = capture::hash_from_scratch(world);
+  snapshot.world = std::make_shared<WorldFile>();
+  snapshot.world->clear(world.size());
+  snapshot.world->write(0, world);
+  return snapshot;
+}
+
+void add_notes(std::vector<std::string>& notes, const std::vector<std::string>& more) {
+  for (const std::string& note : more) notes.push_back(printable(note));
 }
 
 size_t retune(std::span<char> converted, const Snapshot& recorded, const Occasion& occasion) {
@@ -100,8 +123,30 @@ Snapshot with_new_names(Snapshot recorded, const std::vector<std::string>& renam
   return recorded;
 }
 
+void learn_from_new_rooms(const Snapshot& recorded, const Occasion& occasion,
+                          types::FieldLessons& lessons) {
+  constexpr uint64_t kMostBytesSampled = 256 * limits::kMiB, kMostSamples = 16;
+  const uint64_t count =
+      std::clamp<uint64_t>(kMostBytesSampled / recorded.world->view().size(), 1, kMostSamples);
+  const uint64_t interval = steps_for_new_room(recorded, occasion).size() / count + 1;
+  std::map<uint64_t, types::Both<std::optional<types::FieldLessons::Sample>>> samples;
+  for (const types::Side side : types::kSides) {
+    uint64_t step = 0;
+    watch_new_room(side, recorded, occasion, [&](BytesView world, bool is_last) {
+      if (step % interval == 0 || is_last) samples[step][side] = lessons.sample(side, world);
+      ++step;
+      return true;
+    });
+  }
+  for (auto& [step, pair] : samples) {
+    auto& [before, after] = pair;
+    if (before && after) lessons.learn({*std::move(before), *std::move(after)}, step == 0);
+  }
+}
+
 Snapshot convert_world(const Snapshot& recorded, const std::vector<std::string>& renames,
-                       const Occasion& occasion, std::vector<std::string>& notes) {
+                       const Occasion& occasion, std::vector<std::string>& notes,
+                       types::FieldLessons* lessons) {
   const BytesView world = recorded.world->view();
   Order order;
   order.set_kind(Order::CONVERT);
@@ -136,20 +181,31 @@ Snapshot convert_world(const Snapshot& recorded, const std::vector<std::string>&
                     "new ones ({})",
                     count));
   }
-  Snapshot snapshot{.step = recorded.step,
-                    .hash = capture::hash_from_scratch(converted),
-                    .world = std::make_shared<WorldFile>(),
-                    .library = *occasion.trial.patched,
-                    .log_cursor = recorded.log_cursor,
-                    .program = occasion.patched,
-                    .messages = recorded.messages};
-  snapshot.world->clear(converted.size());
-  snapshot.world->write(0, converted);
-  return snapshot;
+  std::optional<types::FieldLessons> own;
+  if (lessons == nullptr) {
+    lessons = &own.emplace(*recorded.program, *occasion.patched);
+    if (own->has_renumbered_names()) learn_from_new_rooms(recorded, occasion, *own);
+  }
+  add_notes(notes, lessons->renumber_fields(file.bytes().first(converted.size())));
+  return with_world({.step = recorded.step,
+                     .library = *occasion.trial.patched,
+                     .log_cursor = recorded.log_cursor,
+                     .program = occasion.patched,
+                     .messages = recorded.messages},
+                    converted);
+}
+
+std::optional<Snapshot> with_tuned_values(const Snapshot& converted, types::FieldLessons& lessons,
+                                          std::vector<std::string>& notes) {
+  Bytes world(converted.world->view());
+  const std::vector<std::string> changes = lessons.retune_fields(world);
+  add_notes(notes, changes);
+  return changes.empty() ? std::nullopt : std::optional(with_world(converted, world));
 }
 
 std::vector<std::string> other_set_up(const Snapshot& recorded, const Occasion& occasion,
-                                      const std::vector<std::string>& notes) {
+                                      const std::vector<std::string>& notes,
+                                      const Snapshot* converted) {
   constexpr size_t kMostNoted = 8;
   auto opening = open_room(recorded.library, occasion.recording, occasion.trial.player);
   const auto theirs =
@@ -158,11 +214,21 @@ std::vector<std::string> other_set_up(const Snapshot& recorded, const Occasion& 
   if (!ours || !theirs) return {"the two builds' new rooms could not be compared"};
   const types::Differences found =
       types::Comparison({*recorded.program, ours->world->view()}, theirs->view()).compare();
+  const auto is_retuned = [&](const std::string& path) {
+    try {
+      const auto now = types::Value::root(converted->view()).find(path);
+      const auto first = types::Value::root(theirs->view()).find(path);
+      return now && first && now->text() == first->text();
+    } catch (const Error&) {
+      return false;  // Not every difference has a path that can be followed.
+    }
+  };
   std::vector<std::string> clauses;
   for (const types::Difference& one : found.values | std::views::take(kMostNoted)) {
     if (std::ranges::count(notes, fmt::format("the global {} has its new first value", one.path)) >
         0)
       continue;
+    if (converted != nullptr && is_retuned(one.path)) continue;
     clauses.push_back(
         fmt::format("{} keeps its recorded value, though a new room starts it at {} in place of {}",
                     one.path, one.patched, one.original));

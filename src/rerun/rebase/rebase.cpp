@@ -109,15 +109,10 @@ std::optional<Evidence> judge(const Report& report, Step first, std::string& exp
   return std::nullopt;
 }
 
-// Nothing unless the build plays as it should on that world. Either way `result` says why.
-std::optional<Accepted> try_world(const std::function<Snapshot()>& make, std::string_view way,
-                                  const Snapshot& recorded, const Occasion& occasion,
-                                  Rebased& result) {
-  std::optional<Snapshot> world;
-  std::optional<Accepted> accepted;
-  std::string clause;
+// If it fails, `clause` says why.
+std::optional<Snapshot> attempt(const std::function<Snapshot()>& make, std::string& clause) {
   try {
-    world = make();
+    return make();
   } catch (const Stopped& stopped) {
     clause = fmt::format("the build {}.", stopped.stop().how);
   } catch (const Unrecorded& unrecorded) {
@@ -126,6 +121,16 @@ std::optional<Accepted> try_world(const std::function<Snapshot()>& make, std::st
     if (error.cause() != Cause::kRefused) throw;
     clause = printable(error.what()) + ".";
   }
+  return std::nullopt;
+}
+
+// Nothing unless the build plays as it should on that world. Either way `result` says why.
+std::optional<Accepted> try_world(const std::function<Snapshot()>& make, std::string_view way,
+                                  const Snapshot& recorded, const Occasion& occasion,
+                                  Rebased& result) {
+  std::optional<Accepted> accepted;
+  std::string clause;
+  std::optional<Snapshot> world = attempt(make, clause);
   if (world && recorded.first_answers) {
     // An engine gets what it will get in the new mark. It must play as the room did with that.
     world->first_answers = recorded.first_answers;
@@ -144,32 +149,71 @@ std::optional<Accepted> try_world(const std::function<Snapshot()>& make, std::st
       result.evidence.reset();
       clause = *lost;
     }
-    if (result.evidence)
-      accepted = {*std::move(world), first_failure_of(*report.patched).has_value()};
+    if (result.evidence) accepted = {*world, first_failure_of(*report.patched).has_value()};
   }
   if (result.evidence) result.explanation.clear();
   result.explanation += fmt::format("{}{}, {}", result.explanation.empty() ? "" : " ", way, clause);
   return accepted;
 }
 
+// The build's own world at the window's start shows what new rooms may never come to.
+void learn_from_step_0(const Snapshot& recorded, const Snapshot& own,
+                       types::FieldLessons& lessons) {
+  lessons.learn({lessons.sample(types::kOriginal, recorded.world->view()),
+                 lessons.sample(types::kPatched, own.world->view())},
+                false);
+}
+
+// With the build's tuned values if it plays as it should on those, or else with the recorded ones.
+std::optional<Accepted> try_conversion(const Snapshot& recorded,
+                                       const std::vector<std::string>& renames,
+                                       const Occasion& occasion,
+                                       const std::function<Snapshot()>& from_step_0,
+                                       Rebased& result) {
+  std::optional<Snapshot> converted, tuned;
+  std::vector<std::string> on_tuning;
+  const auto convert = [&] {
+    types::FieldLessons lessons(*recorded.program, *occasion.patched);
+    learn_from_new_rooms(recorded, occasion, lessons);
+    if (std::string unused; from_step_0 && lessons.has_renumbered_names()) {
+      if (const std::optional<Snapshot> own = attempt(from_step_0, unused))
+        learn_from_step_0(recorded, *own, lessons);
+    }
+    converted = convert_world(recorded, renames, occasion, result.notes, &lessons);
+    tuned = with_tuned_values(*converted, lessons, on_tuning);
+    return tuned.value_or(*converted);
+  };
+  constexpr std::string_view kWay = "With the world converted";
+  std::optional<Accepted> found = try_world(convert, kWay, recorded, occasion, result);
+  if (found) std::ranges::move(on_tuning, std::back_inserter(result.notes));
+  if (!found && tuned) {
+    result.explanation.clear();
+    found = try_world([&] { return *converted; }, kWay, recorded, occasion, result);
+  }
+  if (found) {
+    std::ranges::move(other_set_up(recorded, occasion, result.notes, &found->world),
+                      std::back_inserter(result.notes));
+  }
+  return found;
+}
+
 std::optional<Accepted> find_world(const Occasion& occasion,
                                    const std::vector<std::string>& renames, Rebased& result) {
   const Trial& trial = occasion.trial;
   const Snapshot recorded = with_new_names(occasion.recorded, renames, *occasion.patched);
+  std::optional<Snapshot> own;
+  std::function<Snapshot()> from_step_0;
+  if (occasion.recording.reaches({Step(0), trial.steps.last}))
+    from_step_0 = [&] { return own ? *own : own.emplace(play_from_step_0(occasion)); };
   std::optional<Accepted> found;
   if (recorded.step != Step(0)) {
-    found = try_world([&] { return convert_world(recorded, renames, occasion, result.notes); },
-                      "With the world converted", recorded, occasion, result);
+    found = try_conversion(recorded, renames, occasion, from_step_0, result);
     result.is_converted = found.has_value();
-    if (found)
-      std::ranges::move(other_set_up(recorded, occasion, result.notes),
-                        std::back_inserter(result.notes));
   }
-  if (!found && !result.starts_spoilt && occasion.recording.reaches({Step(0), trial.steps.last})) {
+  if (!found && !result.starts_spoilt && from_step_0) {
     if (trial.announce && !result.explanation.empty())
       trial.announce(result.explanation + " The build will now play from step 0.");
-    found = try_world([&] { return play_from_step_0(occasion); }, "Played from step 0", recorded,
-                      occasion, result);
+    found = try_world(from_step_0, "Played from step 0", recorded, occasion, result);
     if (found) result.notes.clear();
   }
   return found;

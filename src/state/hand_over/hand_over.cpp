@@ -6,7 +6,6 @@
 #include "base/text.hpp"
 #include "game/runtime/exchange.hpp"
 #include "state/hand_over/conversion.hpp"
-#include "state/hand_over/enum_arrays.hpp"
 #include "state/hand_over/holders.hpp"
 #include "state/hand_over/refusal.hpp"
 #include "state/hand_over/settings.hpp"
@@ -160,6 +159,8 @@ class HandOver::Plan {
     for (const RenumberedName& renumbered : builds_.renumbered_names())
       notes.push_back(
           fmt::format("{} is renumbered, and the world may hold its old number", renumbered.name));
+    if (const auto& renumbering = builds_.renumbering())
+      notes.push_back(*renumbering + ", and a plain integer may still hold its old numbers");
     std::memset(at(kGlobalsAddress), 0, header.heap_begin - kGlobalsAddress);
     game.adopt(constructor_bytes(original), spare_bytes(bytes));
 
@@ -171,7 +172,6 @@ class HandOver::Plan {
     }
     Survey survey(builds_, bytes, replaced);
     notes.insert(notes.end(), survey.notes.begin(), survey.notes.end());
-    check_enum_arrays(builds_, survey.world, survey.census);
     check_table_order(builds_, survey.census, replaced);
     survey.migration.allocate(game);
     Transplant transplant(builds_, survey.world, survey.census, survey.migration);

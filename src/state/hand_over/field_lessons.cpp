@@ -1,0 +1,319 @@
+#include "state/hand_over/field_lessons.hpp"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/text.hpp"
+#include "state/hand_over/refusal.hpp"
+#include "state/types/address_search.hpp"
+#include "state/types/fingerprint.hpp"
+#include "state/types/number.hpp"
+
+namespace tickrec::types {
+namespace {
+
+// Of one key in a sample. The first are as good as any.
+constexpr size_t kMostSampled = 1 << 14;
+// By how many times the votes for one answer must outnumber the others.
+constexpr uint64_t kMargin = 3;
+
+const Type kWhole{.kind = Kind::kInt, .size = 8};
+const Type kReal{.kind = Kind::kFloat, .size = 8};
+
+bool is_integer(const Type& type) { return type.kind == Kind::kInt || type.kind == Kind::kUint; }
+
+// An enum is numbered as in the patch, and a float is the bits of a double.
+int64_t number_at(const WorldView& world, const Match& match, uint64_t address, Side side) {
+  const Type& type = match.original();
+  const BytesView bytes = world.bytes(address, type.size);
+  if (type.kind == Kind::kFloat)
+    return std::bit_cast<int64_t>(std::get<double>(decode_number(type, bytes)));
+  const int64_t number = integer_of(type, bytes);
+  return side == kOriginal ? renumber(type, number, match.patched()).value_or(number) : number;
+}
+
+// False if it cannot hold that, and then it stays as it is.
+bool write_number(std::span<char> world, const Type& type, uint64_t address, int64_t number) {
+  char* const place = &world[address - ingame::kWorldAddress];
+  Bytes bytes(place, type.size);
+  if (!convert_number(type.kind == Kind::kFloat ? kReal : kWhole,
+                      {reinterpret_cast<const char*>(&number), sizeof number}, type, bytes.data()))
+    return false;
+  std::ranges::copy(bytes, place);
+  return true;
+}
+
+// Of the numbers that both builds have in it, whatever their order.
+uint64_t digest_of(const WorldView& world, const Match& match, uint64_t address, Side side) {
+  const Type& type = match.original();
+  if (type.is_number()) return number_at(world, match, address, side);
+  if (type.kind == Kind::kText) return std::hash<BytesView>()(world.bytes(address, type.size));
+  uint64_t sum = 0;
+  if (type.kind == Kind::kStruct) {
+    for (const Match::Member& member : match.members) {
+      sum += mix(std::hash<std::string>()(member.fields[1 - side]->name),
+                 digest_of(world, *member.match, address + member.fields[kOriginal]->offset, side));
+    }
+  } else if (type.kind == Kind::kArray && match.element != nullptr) {
+    for (uint64_t i = 0; i < type.length(); ++i)
+      sum += mix(i, digest_of(world, *match.element, address + i * type.element->size, side));
+  }
+  return sum;
+}
+
+bool is_uniform(const std::vector<int64_t>& numbers) {
+  return std::ranges::adjacent_find(numbers, std::not_equal_to()) == numbers.end();
+}
+
+bool may_be_an_address(int64_t number) {
+  const auto word = static_cast<uint64_t>(number);
+  return word >= ingame::kLibraryAddress && word < ingame::kWorldLimitAddress;
+}
+
+// `lists` has their keys and ends, by the lowest address that only an element can have.
+void refuse_pointers_into(const std::map<uint64_t, std::pair<uint64_t, std::string>>& lists,
+                          BytesView world) {
+  if (lists.empty()) return;
+  for_each_possible_address(world, [&](size_t offset) {
+    uint64_t word = 0;
+    world.copy(reinterpret_cast<char*>(&word), sizeof word, offset);
+    const auto next = lists.upper_bound(word);
+    if (next != lists.begin() && word < std::prev(next)->second.first)
+      refuse_hand_over(fmt::format("the world points into {}, whose elements change places",
+                                   printable(std::prev(next)->second.second)));
+  });
+}
+
+}  // namespace
+
+// Its last enumerator counts the others in both builds, or in neither.
+bool FieldLessons::Numbering::may_index(uint64_t length) const {
+  return is_enum && types::may_index(enums[kOriginal], length) &&
+         types::may_index(enums[kPatched], length) &&
+         types::may_index(enums[kOriginal], length + 1) ==
+             types::may_index(enums[kPatched], length + 1);
+}
+
+std::optional<int64_t> FieldLessons::Numbering::moved(int64_t value) const {
+  return renumber(enums[kOriginal], value, enums[kPatched]);
+}
+
+FieldLessons::FieldLessons(const Program& original, const Program& patched)
+    : walk_(original, patched) {
+  for (const auto& [before, after] : walk_.builds().renumbered_enums()) {
+    numberings_.push_back(
+        {{*before, *after},
+         before->name.empty() ? "the enum of " + before->enumerators.front().first : before->name});
+  }
+  for (const bool are_flags : {true, false}) {
+    Numbering list{.enums = {Type{.kind = Kind::kEnum}, Type{.kind = Kind::kEnum}},
+                   .is_enum = false};
+    for (const auto& [name, numbers] : walk_.builds().renumbered_names()) {
+      if (are_flags && !std::has_single_bit(static_cast<uint64_t>(numbers[kOriginal]))) continue;
+      if (list.name.empty()) list.name = "the list of " + name;
+      for (const Side side : kSides) list.enums[side].enumerators.emplace_back(name, numbers[side]);
+    }
+    if (!list.name.empty()) numberings_.push_back(std::move(list));
+  }
+}
+
+FieldLessons::Sample FieldLessons::sample(Side side, BytesView bytes) {
+  const WorldView world(walk_.builds().program(side), bytes);
+  Sample sample;
+  const auto add_numbers = [&](const FieldValues& values) {
+    std::vector<int64_t>& numbers = sample.numbers[values.key];
+    for (uint64_t i = 0; i < values.count && numbers.size() < kMostSampled; ++i)
+      numbers.push_back(number_at(world, values.match, values.address + i * values.stride(), side));
+  };
+  const auto add_list = [&](const FieldValues& list) {
+    if (std::ranges::none_of(numberings_,
+                             [&](const Numbering& one) { return one.may_index(list.count); }) ||
+        sample.lists[list.key].size() == kMostSampled)
+      return;
+    std::vector<uint64_t>& digests = sample.lists[list.key].emplace_back();
+    for (uint64_t i = 0; i < list.count; ++i)
+      digests.push_back(digest_of(world, list.match, list.address + i * list.stride(), side));
+  };
+  walk_.walk(side, bytes, {add_numbers, add_list});
+  return sample;
+}
+
+void FieldLessons::learn(const Both<Sample>& samples, bool is_step_0) {
+  for (const auto& [key, before] : samples[kOriginal].numbers) {
+    const auto after = samples[kPatched].numbers.find(key);
+    if (after == samples[kPatched].numbers.end() || before.empty() || after->second.empty())
+      continue;
+    learn_first_values(key, {&before, &after->second}, is_step_0);
+    if (before.size() != after->second.size()) continue;
+    for (const Numbering& numbering : numberings_) {
+      Votes& votes = on_numbers_[{key, &numbering}];
+      for (size_t i = 0; i < before.size(); ++i) {
+        const std::optional<int64_t> moved = numbering.moved(before[i]);
+        if (before[i] == after->second[i]) {
+          votes.stays += moved != before[i] ? 1 : 0;
+        } else {
+          ++(moved == after->second[i] ? votes.moves : votes.neither);
+        }
+      }
+    }
+  }
+  for (const auto& [key, lists] : samples[kOriginal].lists) {
+    const auto others = samples[kPatched].lists.find(key);
+    if (others == samples[kPatched].lists.end()) continue;
+    for (size_t i = 0; i < std::min(lists.size(), others->second.size()); ++i) {
+      const std::vector<uint64_t>&before = lists[i], &after = others->second[i];
+      for (const Numbering& numbering : numberings_) {
+        if (before.size() != after.size() || !numbering.may_index(before.size())) continue;
+        Votes& votes = on_lists_[{key, &numbering}];
+        for (size_t index = 0; index < before.size(); ++index) {
+          const size_t moved = numbering.moved(static_cast<int64_t>(index)).value_or(index);
+          if (moved >= after.size() || after[moved] == after[index]) continue;
+          votes.moves += before[index] == after[moved] ? 1 : 0;
+          votes.stays += before[index] == after[index] ? 1 : 0;
+        }
+      }
+    }
+  }
+}
+
+// What is made after step 0 may have been played with already. It counts only if it never varies.
+void FieldLessons::learn_first_values(const std::string& key,
+                                      Both<const std::vector<int64_t>*> numbers, bool is_step_0) {
+  const auto sizes = for_both([&](Side side) { return std::ssize(*numbers[side]); });
+  if (is_step_0 && sizes[kOriginal] != sizes[kPatched]) lengths_.insert(sizes);
+  FirstValues seen{.is_for_all = is_uniform(*numbers[kOriginal]) && is_uniform(*numbers[kPatched]),
+                   .is_of_step_0 = is_step_0};
+  for (const Side side : kSides)
+    seen.values[side] = seen.is_for_all ? std::vector{numbers[side]->front()} : *numbers[side];
+  const auto [known, is_new] = first_values_.try_emplace(key);
+  std::optional<FirstValues>& first = known->second;
+  if (is_new && seen.values[kOriginal] != seen.values[kPatched] &&
+      (seen.is_for_all || (is_step_0 && sizes[kOriginal] == sizes[kPatched]))) {
+    first = std::move(seen);
+  } else if (first && !first->is_of_step_0 && first->values != seen.values) {
+    first.reset();
+  }
+}
+
+const FieldLessons::Numbering* FieldLessons::numbering_of(const std::string& key) const {
+  const Numbering* best = nullptr;
+  uint64_t most = 0;
+  for (auto next = on_numbers_.lower_bound({key, nullptr});
+       next != on_numbers_.end() && next->first.first == key; ++next) {
+    const Votes& votes = next->second;
+    if (votes.moves <= std::max(most, kMargin * votes.stays + votes.neither)) continue;
+    most = votes.moves;
+    best = next->first.second;
+  }
+  return best;
+}
+
+const FieldLessons::Numbering* FieldLessons::index_of(const FieldValues& list,
+                                                      const WorldView& world) const {
+  const auto bytes_at = [&](uint64_t index) {
+    return world.bytes(list.address + index * list.stride(), list.stride());
+  };
+  const Numbering* doubted = nullptr;
+  for (const Numbering& numbering : numberings_) {
+    if (!numbering.may_index(list.count)) continue;
+    std::set<uint64_t> places;
+    bool changes = false;
+    for (uint64_t index = 0; index < list.count; ++index) {
+      const uint64_t moved = numbering.moved(static_cast<int64_t>(index)).value_or(list.count);
+      if (moved >= list.count) continue;
+      places.insert(moved);
+      changes |= bytes_at(index) != bytes_at(moved);
+    }
+    const auto found = on_lists_.find({list.key, &numbering});
+    const Votes votes = found != on_lists_.end() ? found->second : Votes();
+    if (!changes || votes.stays > kMargin * votes.moves) continue;
+    if (votes.moves > kMargin * votes.stays && list.match.is_plain && places.size() == list.count)
+      return &numbering;
+    doubted = &numbering;
+  }
+  if (doubted != nullptr) {
+    refuse_hand_over(fmt::format("it renumbers {}, by which {} may be indexed",
+                                 printable(doubted->name),
+                                 printable(list.key.substr(0, list.key.rfind("[]")))));
+  }
+  return nullptr;
+}
+
+std::vector<std::string> FieldLessons::renumber_fields(std::span<char> bytes) {
+  if (numberings_.empty()) return {};
+  const WorldView world(walk_.builds().program(kPatched), {bytes.data(), bytes.size()});
+  std::set<std::string> notes;
+  std::set<uint64_t> done;  // Regions may overlap.
+  std::map<uint64_t, std::pair<uint64_t, std::string>> reordered;
+  const auto renumber_each = [&](const FieldValues& values) {
+    const Type& type = values.match.original();
+    if (!is_integer(type)) return;
+    const Numbering* const numbering = numbering_of(values.key);
+    for (uint64_t i = 0; numbering != nullptr && i < values.count; ++i) {
+      const uint64_t address = values.address + i * values.stride();
+      if (!done.insert(address * 64 + type.first_bit).second) continue;
+      const int64_t number = number_at(world, values.match, address, kPatched);
+      const std::optional<int64_t> moved = numbering->moved(number);
+      if (!moved || !write_number(bytes, type, address, *moved))
+        refuse_hand_over(fmt::format("{} has a value that {} no longer has", printable(values.key),
+                                     printable(numbering->name)));
+      if (moved != number)
+        notes.insert(fmt::format("{} has the new numbers of {}", values.key, numbering->name));
+    }
+  };
+  std::set<std::pair<uint64_t, uint64_t>> done_lists;
+  const auto reorder = [&](const FieldValues& list) {
+    const Numbering* const numbering = index_of(list, world);
+    if (numbering == nullptr || !done_lists.emplace(list.address, list.stride()).second) return;
+    const Bytes old(world.bytes(list.address, list.count * list.stride()));
+    for (uint64_t i = 0; i < list.count; ++i) {
+      const uint64_t place = numbering->moved(static_cast<int64_t>(i)).value();
+      old.copy(&bytes[list.address + place * list.stride() - ingame::kWorldAddress], list.stride(),
+               i * list.stride());
+    }
+    // What starts with numbers is more often pointed to than the first of them.
+    reordered[list.address + (list.match.original().is_number() ? 1 : 0)] = {
+        list.address + old.size(), list.key};
+    notes.insert(fmt::format("{} is in the new order of {}", list.key, numbering->name));
+  };
+  walk_.walk(kPatched, {bytes.data(), bytes.size()}, {renumber_each, reorder});
+  refuse_pointers_into(reordered, {bytes.data(), bytes.size()});
+  return {notes.begin(), notes.end()};
+}
+
+std::vector<std::string> FieldLessons::retune_fields(std::span<char> bytes) {
+  const WorldView world(walk_.builds().program(kPatched), {bytes.data(), bytes.size()});
+  const Sample now = sample(kPatched, {bytes.data(), bytes.size()});
+  std::map<std::string, size_t> met;
+  std::set<std::string> notes;
+  const auto retune_each = [&](const FieldValues& values) {
+    const auto known = first_values_.find(values.key);
+    if (known == first_values_.end() || !known->second || numbering_of(values.key) != nullptr)
+      return;
+    const FirstValues& first = *known->second;
+    const std::vector<int64_t>& all = now.numbers.at(values.key);
+    if (first.is_for_all ? !first.is_of_step_0 && !is_uniform(all)
+                         : all.size() != first.values[kOriginal].size())
+      return;
+    // An array that is reordered has its old first values in other places.
+    const auto list = on_lists_.lower_bound({values.key, nullptr});
+    if (list != on_lists_.end() && list->first.first == values.key && list->second.moves > 0)
+      return;
+    size_t& place = met[values.key];
+    for (uint64_t i = 0; i < values.count && place < first.values[kOriginal].size(); ++i) {
+      const auto pair = for_both([&](Side side) { return first.values[side][place]; });
+      place += first.is_for_all ? 0 : 1;
+      const uint64_t address = values.address + i * values.stride();
+      if (pair[kOriginal] != pair[kPatched] && !lengths_.contains(pair) &&
+          !may_be_an_address(pair[kOriginal]) &&
+          number_at(world, values.match, address, kPatched) == pair[kOriginal] &&
+          write_number(bytes, values.match.original(), address, pair[kPatched]))
+        notes.insert(
+            fmt::format("{} has its new first value, where it still had the old one", values.key));
+    }
+  };
+  walk_.walk(kPatched, {bytes.data(), bytes.size()}, {retune_each, [](const FieldValues&) {}});
+  return {notes.begin(), notes.end()};
+}
+
+}  // namespace tickrec::types

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "state/hand_over/field_walk.hpp"
+
+namespace tickrec::types {
+
+// What debug information does not say of a field that both builds have: whether an integer holds a
+// renumbered name, whether such a name indexes an array, and whether its first value is tuned. It
+// is learnt from worlds that the two builds have made of the same inputs. So it is a guess, and
+// only for a rebase or a bisect (rule 23).
+class FieldLessons {
+ public:
+  // The numbers of one world, by key.
+  struct Sample {
+    std::map<std::string, std::vector<int64_t>> numbers;
+    std::map<std::string, std::vector<std::vector<uint64_t>>> lists;  // Digests of elements.
+  };
+
+  // Both must outlive it.
+  FieldLessons(const Program& original, const Program& patched);
+
+  bool has_renumbered_names() const { return !numberings_.empty(); }
+  Sample sample(Side side, BytesView world);
+  // Of one step, in the order of the steps.
+  void learn(const Both<Sample>& samples, bool is_step_0);
+
+  // These take a world that has been converted for the patch, and return a clause for each change.
+  // This throws kRefused if an array may be indexed by a renumbered enum, and nothing shows
+  // whether.
+  std::vector<std::string> renumber_fields(std::span<char> world);
+  // A number that still has its old first value gets the new one.
+  std::vector<std::string> retune_fields(std::span<char> world);
+
+ private:
+  // An enum in both builds. Renumbered #defines and constants count as one.
+  struct Numbering {
+    Both<Type> enums;
+    std::string name;
+    bool is_enum = true;
+
+    bool may_index(uint64_t length) const;
+    std::optional<int64_t> moved(int64_t value) const;
+  };
+  struct Votes {
+    uint64_t moves = 0, stays = 0, neither = 0;
+  };
+  using Ballot = std::map<std::pair<std::string, const Numbering*>, Votes>;
+  struct FirstValues {
+    Both<std::vector<int64_t>> values;  // Of each that a new room has, or one for all.
+    bool is_for_all = false;
+    bool is_of_step_0 = false;
+  };
+
+  void learn_first_values(const std::string& key, Both<const std::vector<int64_t>*> numbers,
+                          bool is_step_0);
+  const Numbering* numbering_of(const std::string& key) const;
+  // Nothing if the list stays as it is.
+  const Numbering* index_of(const FieldValues& list, const WorldView& world) const;
+
+  FieldWalk walk_;
+  std::vector<Numbering> numberings_;
+  Ballot on_numbers_, on_lists_;
+  std::map<std::string, std::optional<FirstValues>> first_values_;
+  std::set<Both<int64_t>> lengths_;  // Of what a new room has more or fewer of.
+};
+
+}  // namespace tickrec::types

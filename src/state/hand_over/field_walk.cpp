@@ -1,0 +1,92 @@
+#include "state/hand_over/field_walk.hpp"
+
+#include <unordered_map>
+
+#include "state/hand_over/first_values.hpp"
+#include "state/hand_over/survey.hpp"
+#include "state/types/elements.hpp"
+
+namespace tickrec::types {
+namespace {
+
+class Walker {
+ public:
+  // `later` is the side of the matches that has the patch's names.
+  Walker(TypedWorld& world, Side later, const FieldWalk::Visitor& visitor)
+      : world_(world), later_(later), visitor_(visitor) {}
+
+  void visit_region(const Region& region, const std::string& global) {
+    const auto holder = holders_.find(region.holder_address);
+    const std::string& key = holder != holders_.end() ? part_key(*holder->second, nullptr)
+                                                      : *names_.insert(global).first;
+    visit_each({key, *region.match, region.address, region.count});
+    // A list of structs is likelier to be of an enum's length by chance.
+    if (region.match->original().is_number() && region.count > 1)
+      visitor_.list({key, *region.match, region.address, region.count});
+  }
+
+ private:
+  const std::string& part_key(const std::string& whole, const Field* field,
+                              const Type* holder = nullptr) {
+    std::string& key = keys_[field != nullptr ? static_cast<const void*>(field) : &whole];
+    if (key.empty()) key = field != nullptr ? key_of_field(*holder, *field) : whole + "[]";
+    return key;
+  }
+
+  void visit_each(const FieldValues& values) {
+    const Type& type = values.match.original();
+    if (!values.match.is_compatible || type.kind != values.match.patched().kind) return;
+    if (type.is_number()) return visitor_.numbers(values);
+    for (uint64_t i = 0; i < values.count; ++i)
+      visit(values.key, values.match, values.address + i * values.stride());
+  }
+
+  void visit(const std::string& key, const Match& match, uint64_t address) {
+    const Type& type = match.original();
+    if (type.kind == Kind::kStruct) {
+      for (const Match::Member& member : match.members) {
+        visit_each({part_key(key, member.fields[later_], match.types[later_]), *member.match,
+                    address + member.fields[kOriginal]->offset, 1});
+      }
+    } else if (type.kind == Kind::kArray && match.element != nullptr && !type.is_pool) {
+      const FieldValues elements{part_key(key, nullptr), *match.element, address, type.length()};
+      visit_each(elements);
+      if (type.length() == match.patched().length()) visitor_.list(elements);
+    } else if (type.kind == Kind::kOptional && match.element != nullptr) {
+      visit_each({key, *match.element, address, elements_of(world_, type, address).count});
+    } else if (type.is_pointer() || type.is_container()) {
+      holders_[address] = &key;
+    }
+  }
+
+  TypedWorld& world_;
+  const Side later_;
+  const FieldWalk::Visitor& visitor_;
+  std::set<std::string> names_;
+  std::unordered_map<const void*, std::string> keys_;
+  std::unordered_map<uint64_t, const std::string*> holders_;
+};
+
+}  // namespace
+
+void FieldWalk::walk(Side side, BytesView bytes, const Visitor& visitor) {
+  BuildPair& builds = side == kOriginal ? builds_ : reversed_;
+  const Side later = side == kOriginal ? kPatched : kOriginal;
+  TypedWorld world(WorldView(builds.program(kOriginal), bytes));
+  const Census census = survey(builds, world, {});
+  std::map<const elf::Symbol*, const elf::Symbol*> globals;
+  for (const BuildPair::Global& global : builds.globals()) {
+    if (!is_tools_own(*global.symbols[kOriginal]))
+      globals[global.symbols[kOriginal]] = global.symbols[later];
+  }
+  Walker walker(world, later, visitor);
+  for (const Region& region : census.regions()) {
+    if (region.match == nullptr || !world.has(region.address) || region.is_in_lua ||
+        (region.global != nullptr && !globals.contains(region.global)))
+      continue;
+    walker.visit_region(region,
+                        region.global != nullptr ? path_name(*globals.at(region.global)) : "");
+  }
+}
+
+}  // namespace tickrec::types
