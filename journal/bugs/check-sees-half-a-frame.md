@@ -9,6 +9,11 @@ Kind: wrong answers. State: fixed.
 
 **Fix.** The world says whether that thread is inside a frame: it is ready, polls, or waits with no time-out for a thread, a sync or a look-up. A check is not called then. It gets those steps' actions and messages with the next whole frame, so it misses none. If the window ends first, a note says so.
 
-**Cost.** A frame that sleeps, or lasts over 64 steps, is still seen half done: it cannot be told from an idle server.
+That left a frame that sleeps, or lasts over 64 steps, since it looks like an idle server. So a second copy of the check is shown only the ends of frames. If the first fails while the server waits,
+and the copy passes at that frame's end, the failure is taken back. From then on only the copy runs.
 
-**Test.** `tests/e2e/servers/test_hooks.py::test_a_check_sees_whole_frames_and_all_their_packets`.
+To put off every step in which the server waits was rejected. A loop that sleeps after its frame and before `tickrec_end_step` would have its failures reported late, or never at the window's end.
+
+**Cost.** A check on a server that calls `tickrec_end_step` runs twice. The first such failure still stands if the window or a sweep's piece ends inside that frame, or the frame lasts over 4,096 steps.
+
+**Test.** `tests/e2e/servers/test_hooks.py::test_a_check_sees_whole_frames_and_all_their_packets`, and `test_frames_and_rebases.py` beside it.

@@ -7,9 +7,10 @@ Kind: verdict. State: fixed.
 
 **Cause.** Elements were moved only if the array's length changed with the enum.
 
-**Fix.** Nothing shows whether an array of the same length is indexed by the enum. So the conversion is refused if one may be, and its values would change
-places. Flags in a plain integer are not found.
+**Fix.** The elements move if [both builds' rooms show](../learning-fields.md) that the enum indexes the array. If nothing shows whether, the conversion is refused.
 
-**Cost.** An unrelated array of that length refuses a conversion too.
+The first try refused every array of that length, even a `float pos[3]` beside an enum that had grown to four names (rebase-refused-for-a-position).
 
-**Test.** `test_an_array_that_an_enum_may_index_is_not_rebased_as_it_is` in `tests/e2e/patch/test_stale_world.py`.
+**Cost.** With the start gone, an array of that length is refused if the new rooms never fill it.
+
+**Test.** `tests/e2e/patch/test_rebased_values.py`, and `test_an_array_that_an_enum_may_index_is_not_rebased_as_it_is` in `tests/e2e/patch/test_stale_world.py`.

@@ -44,7 +44,8 @@ void save(rerun::FileRecording& made, const rerun::Rebased& result, const Destin
   if (!result.why_no_check.empty()) {
     const fs::path beside = check_file_of(path);
     if (!fs::exists(beside)) write_file(beside, result.check->lua);
-    if (read_text_file(beside) != result.check->lua) json["problems"].push_back(result.why_no_check);
+    if (read_text_file(beside) != result.check->lua)
+      json["problems"].push_back(result.why_no_check);
   }
   rerun::export_mark(made, rerun::Extent::kEverything, path);
   json.update({{"mark", result.mark.hex()}, {"file", path.string()}});

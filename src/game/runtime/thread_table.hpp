@@ -56,7 +56,14 @@ struct ThreadRecord {
 
 // A global that points to the first ThreadRecord.
 constexpr std::string_view kThreadsSymbol = "tickrec_threads";
-// A bool: the thread that ends steps was left inside a frame. Builds before 0.3.0 lack it.
-constexpr std::string_view kMidFrameSymbol = "tickrec_is_mid_frame";
+// Where a step has left the thread that calls tickrec_end_step.
+enum class FramePlace : uint8_t {
+  kNoSuchThread,
+  kInside,   // It works, or waits for others' work.
+  kWaiting,  // For a time or for input, which it may do inside a frame or between two.
+  kAtEnd,
+};
+// A global that has that. Builds before 0.3.0 lack it.
+constexpr std::string_view kFramePlaceSymbol = "tickrec_frame_place";
 
 }  // namespace tickrec::ingame

@@ -68,7 +68,7 @@ CheckSource CheckSource::read(const std::filesystem::path& path) {
 }
 
 Check::Check(const CheckSource& source)
-    : memory_(kMemoryBytes), lua_(lua_newstate(allocate, this), lua_close) {
+    : source_(source), memory_(kMemoryBytes), lua_(lua_newstate(allocate, this), lua_close) {
   limits::check_bytes("the check", source.lua.size(), kSourceBytes);
   const auto watch_clock = [](lua_State* lua, lua_Debug* /*event*/) {
     if (thread_time() > of(lua).deadline_) luaL_error(lua, "it ran for over %d s", kSecondsPerStep);
@@ -80,12 +80,63 @@ Check::Check(const CheckSource& source)
 Check::~Check() = default;
 
 void Check::look_at(const Sight& sight) {
+  using enum ingame::FramePlace;
+  const ingame::FramePlace place = sight.world.program().place_in_frame(sight.world.world());
+  const bool is_whole = place == kAtEnd || place == kNoSuchThread;
+  if (place != kNoSuchThread && source_) {
+    witness_ = std::make_unique<Check>(*std::exchange(source_, std::nullopt));
+    witness_->most_steps_in_frame_ = kMostStepsInLongFrame;
+  }
+  if (trusts_only_witness_) {
+    witness_->result_ = result_;
+    try {
+      witness_->look_at_whole_frames(sight, !is_whole);
+    } catch (const Error&) {
+      result_ = witness_->result_;  // A failure stands even if the check errs afterwards.
+      throw;
+    }
+    result_ = witness_->result_;
+    return;
+  }
+  if (!witness_) return look_at_whole_frames(sight, place == kInside);
+  const CheckResult before = result_;
+  look_at_whole_frames(sight, place == kInside);
+  if (result_.failures > before.failures && !is_whole && !suspicion_)
+    suspicion_ = {before, step_, result_.exercised - before.exercised};
+  ask_witness(sight, is_whole);
+}
+
+// The witness is told the number of the suspected step, since a check may look only at that one.
+void Check::ask_witness(const Sight& sight, bool is_whole) {
+  StepRecord record = sight.record;
+  if (suspicion_) record.step = suspicion_->step;
+  try {
+    witness_->look_at_whole_frames(
+        {sight.world, record, sight.messages, sight.unfinished, sight.is_patched}, !is_whole);
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kInvalid) throw;
+    witness_.reset();
+  }
+  if (witness_ && witness_->frame_) return;
+  const std::optional<Suspicion> suspicion = std::exchange(suspicion_, std::nullopt);
+  if (!witness_) return;
+  const CheckResult seen = witness_->take_result();
+  if (!suspicion || !is_whole || seen.failures > 0 || seen.exercised < suspicion->exercised) return;
+  result_.failures = suspicion->before.failures;
+  result_.first_failure = suspicion->before.first_failure;
+  result_.message = suspicion->before.message;
+  result_.notes.push_back(fmt::format(
+      "step {}: it fails only while a frame waits, so from here on it is shown only whole frames",
+      suspicion->step));
+  trusts_only_witness_ = true;
+}
+
+void Check::look_at_whole_frames(const Sight& sight, bool is_inside) {
   step_ = sight.record.step;
   const auto call = [&](const Sight& shown) {
     run(guarded<call_check>, &shown, fmt::format("could not be run on step {}", step_));
   };
-  const bool is_mid_frame = sight.world.program().is_mid_frame(sight.world.world());
-  if (!is_mid_frame && !frame_) return call(sight);
+  if (!is_inside && !frame_) return call(sight);
 
   if (!frame_) frame_ = OpenFrame{step_, 0, {}, {}};
   frame_->actions += sight.record.actions;
@@ -93,7 +144,7 @@ void Check::look_at(const Sight& sight) {
   const std::string unchecked = fmt::format(
       "from step {} on, the server is inside a frame, which was not checked", frame_->first);
   std::erase(result_.notes, unchecked);
-  if (is_mid_frame && ++frame_->steps < kMostStepsInFrame)
+  if (is_inside && ++frame_->steps < most_steps_in_frame_)
     return result_.notes.push_back(unchecked);
   const OpenFrame frame = *std::exchange(frame_, std::nullopt);
   StepRecord record = sight.record;
@@ -102,7 +153,7 @@ void Check::look_at(const Sight& sight) {
 }
 
 std::optional<Bytes> Check::digest() {
-  if (frame_) return std::nullopt;
+  if (frame_ || suspicion_ || trusts_only_witness_) return std::nullopt;
   std::optional<Bytes> digest;
   const lua_CFunction take_digest = [](lua_State* lua) {
     *static_cast<std::optional<Bytes>*>(lua_touserdata(lua, 1)) = digest_of_variables(lua);

@@ -53,7 +53,10 @@ class Check {
   void forget_passes() { result_.exercised = result_.failures; }
   const CheckResult& result() const { return result_; }
   // The next result is then of later steps alone.
-  CheckResult take_result() { return std::exchange(result_, {}); }
+  CheckResult take_result() { return suspicion_.reset(), std::exchange(result_, {}); }
+  // Whether the latest failures may be of half of a server's frame. They are taken back if the
+  // frame turns out whole and sound, so go on to later steps if there are any.
+  bool may_take_failures_back() const { return suspicion_.has_value(); }
   // Of what it keeps from earlier steps: see digest_of_variables().
   std::optional<Bytes> digest();
 
@@ -66,9 +69,19 @@ class Check {
   static int call_check(lua_State* lua);
   void run(int (*function)(lua_State*), const void* argument, std::string_view occasion);
 
+  void ask_witness(const Sight& sight, bool is_whole);
+  void look_at_whole_frames(const Sight& sight, bool is_inside);
+
   // A step that ends inside a server's frame is shown with the one that ends the frame. One that
   // waits for longer than this is taken to be idle.
   static constexpr int kMostStepsInFrame = 64;
+  // For how long the end of a frame is waited for, to see whether a failure in it stands.
+  static constexpr int kMostStepsInLongFrame = 4096;
+  struct Suspicion {
+    CheckResult before;
+    Step step;
+    uint64_t exercised = 0;  // In that step.
+  };
   struct OpenFrame {
     Step first;
     int steps = 0;
@@ -76,6 +89,13 @@ class Check {
   };
 
   std::optional<OpenFrame> frame_;
+  // A server may sleep inside a frame or between two, and the check is shown both. This copy is
+  // shown only the ends of frames. Once it has refuted a failure, it alone goes on.
+  std::unique_ptr<Check> witness_;
+  std::optional<CheckSource> source_;  // Until the witness has been made.
+  std::optional<Suspicion> suspicion_;
+  bool trusts_only_witness_ = false;
+  int most_steps_in_frame_ = kMostStepsInFrame;
   CheckResult result_;
   Step step_;
   std::optional<types::Value> root_;  // Of that step.

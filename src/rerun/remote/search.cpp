@@ -12,7 +12,9 @@ class Search {
 
   void note(const StepRecord& record, Check& check) {
     const Step step = record.step;
-    const CheckResult result = check.take_result();
+    const bool waits =
+        check.may_take_failures_back() && step + 1 != steps_.first && step != steps_.last;
+    const CheckResult result = waits ? CheckResult() : check.take_result();
     if (step + 1 == steps_.first) piece_.set_variables_before(check.digest().value_or(""));
     if (step < steps_.first) return;
     if (step == steps_.last) piece_.set_variables_after(check.digest().value_or(""));
@@ -20,7 +22,7 @@ class Search {
     unproven_.set_exercised(unproven_.exercised() + result.exercised);
     if (result.failures > 0) {
       Incident incident;
-      incident.set_first_step(step.number());
+      incident.set_first_step(result.first_failure.value_or(step).number());
       incident.set_last_step(step.number());
       incident.set_failing_steps(1);
       incident.set_message(result.message);

@@ -6,8 +6,7 @@ namespace tickrec::rerun {
 
 std::vector<StepRange> failures_of_original(Recording& recording, const Trial& trial,
                                             StageTimes& stage_times) {
-  StepSet failing;
-  uint64_t failures = 0;
+  std::map<uint64_t, Step> steps;  // By how many failures there were after each.
   run_plain(recording,
             {.steps = trial.steps,
              .check = trial.check,
@@ -15,10 +14,13 @@ std::vector<StepRange> failures_of_original(Recording& recording, const Trial& t
              .progress = trial.progress,
              .on_checked =
                  [&](const StepRecord& record, Check& check) {
-                   if (std::exchange(failures, check.result().failures) < check.result().failures)
-                     failing.add({record.step, record.step});
+                   const uint64_t failures = check.result().failures;
+                   steps.erase(steps.upper_bound(failures), steps.end());  // They were taken back.
+                   if (failures > 0) steps.try_emplace(failures, record.step);
                  }},
             stage_times);
+  StepSet failing;
+  for (const auto& [failures, step] : steps) failing.add({step, step});
   return {failing.ranges().begin(), failing.ranges().end()};
 }
 

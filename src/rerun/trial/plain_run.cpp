@@ -21,7 +21,8 @@ void play(Recording& recording, Runner& original, Report& report) {
     original.look();
     if (trial.on_checked) trial.on_checked(replay.record(), original.check.value());
     if (replay.at_end() && trial.hash_from_scratch) report.full_hash = replay.hash_from_scratch();
-    if (trial.stop_at_failed_check && original.check->result().failures > 0)
+    if (trial.stop_at_failed_check && original.check->result().failures > 0 &&
+        !original.check->may_take_failures_back())
       report.steps.last = replay.step();
     if (replay.step() == report.steps.last) return;
   }

@@ -30,12 +30,13 @@ void run_counters_out(Replay& replay, const Play& play) {
 }
 
 // Nothing if it passes. A failure stands even if the check errs afterwards, as in its message.
-std::optional<Ending> test(Check& check, const Sight& sight, std::string_view where) {
+std::optional<Ending> test(Check& check, const Sight& sight, std::string_view where, bool is_last) {
   const Step step = sight.record.step;
   std::string problem;
   try {
     check.look_at(sight);
-    if (!check.result().first_failure) return std::nullopt;
+    if (!check.result().first_failure || (check.may_take_failures_back() && !is_last))
+      return std::nullopt;
     problem = check.result().message;
   } catch (const Error& error) {
     if (error.cause() != Cause::kInvalid) throw;
@@ -59,7 +60,9 @@ Ending play_steps(Replay& replay, const Contender& build, const Play& play, Chec
       if (check == nullptr) {
         ending.last_tested = ending.step;
       } else if (ending.step >= play.first_checked) {
-        if (auto failure = test(*check, replay.sight(), play.where)) return *std::move(failure);
+        if (auto failure =
+                test(*check, replay.sight(), play.where, replay.at_end() || replay.exit()))
+          return *std::move(failure);
         if (check->result().exercised > 0) ending.last_tested = check->result().last_exercised;
       }
       if (ending.last_tested == ending.step && ending.step != play.records.front().step)

@@ -7,6 +7,7 @@
 #include "game/runtime/exchange.hpp"
 #include "state/hand_over/conversion.hpp"
 #include "state/hand_over/holders.hpp"
+#include "state/hand_over/parked_calls.hpp"
 #include "state/hand_over/refusal.hpp"
 #include "state/hand_over/settings.hpp"
 #include "state/hand_over/survey.hpp"
@@ -153,6 +154,7 @@ class HandOver::Plan {
                                    original.program().definition().globals_bytes,
                                    definition.globals_bytes));
     }
+    check_parked_calls(builds_, original);
     std::vector<std::string> notes;
     note_fields(builds_, first_values, notes);
     note_globals(builds_, original, notes);

@@ -1,5 +1,7 @@
 #include "state/hand_over/survey.hpp"
 
+#include "state/hand_over/parked_calls.hpp"
+
 namespace tickrec::types {
 namespace {
 
@@ -18,6 +20,7 @@ std::vector<Census::Start> starts_of(BuildPair& builds, TypedWorld& world,
     const elf::Symbol* symbol = global.symbols[kOriginal];
     if (!left_out.contains(symbol)) starts.push_back({global.match, symbol->address, symbol});
   }
+  std::ranges::move(parked_variables(builds, world), std::back_inserter(starts));
   return starts;
 }
 

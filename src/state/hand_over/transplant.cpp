@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "state/hand_over/parked_calls.hpp"
 #include "state/hand_over/refusal.hpp"
 #include "state/types/address_namer.hpp"
 #include "state/types/address_search.hpp"
@@ -150,7 +151,11 @@ std::optional<uint64_t> Transplant::relocated(uint64_t address, uint64_t pointer
   const elf::Symbol* symbol = original_.program().file().symbol_at(pointer);
   if (symbol != nullptr && symbol->kind == elf::Symbol::Kind::kFunction &&
       pointer != symbol->address) {
-    // No pointer is to the middle of a function, so this is tagged, a number or a stale word.
+    // A server's stacks, and what setjmp has saved, say where functions are to go on.
+    if (original_.program().threads() != nullptr) {
+      if (const std::optional<uint64_t> place = same_place_in_patch(builds_, pointer)) return place;
+    }
+    // No other pointer is to the middle of a function, so this is tagged, a number or a stale word.
     check_hidden_pointer(address, pointer, 0);
     return std::nullopt;
   }

@@ -46,11 +46,11 @@ uint64_t Region::header_bytes() const {
 Census::Census(TypedWorld& world, const std::vector<Start>& starts, Matcher matcher)
     : world_(world), matcher_(std::move(matcher)) {
   const Region* root = nullptr;
-  for (const auto& [match, address, global] : starts) {
+  for (const auto& [match, address, global, is_local] : starts) {
     if (match != nullptr) {
       const size_t index = regions_.size();
       add({.match = match, .address = address, .global = global});
-      if (global == nullptr && index < regions_.size()) root = &regions_[index];
+      if (global == nullptr && !is_local && index < regions_.size()) root = &regions_[index];
     } else if (const std::optional<Block> block = world_.blocks().at(address)) {
       add({.address = address, .count = block->size, .capacity = block->size});
     }

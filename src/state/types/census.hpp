@@ -49,7 +49,8 @@ class Census {
   struct Start {
     const Match* match;
     uint64_t address;
-    const elf::Symbol* global;  // Null for the root.
+    const elf::Symbol* global;  // Null for the root, and for a thread's variable.
+    bool is_local = false;
   };
 
   Census(TypedWorld& world, const std::vector<Start>& starts, Matcher matcher);

@@ -27,8 +27,7 @@ class Program {
   const Type* schema() const { return schema_; }
   // The global that leads to a server's threads. Null in any other game.
   const elf::Symbol* threads() const { return threads_; }
-  // Whether that world of a server lies between the halves of one of its frames.
-  bool is_mid_frame(BytesView world) const;
+  ingame::FramePlace place_in_frame(BytesView world) const;
   // The first call, from any thread, reads the debug information.
   const Catalogue& types() const;
   // Before anything else has used its types. False if it has no such name.
@@ -63,7 +62,7 @@ class Program {
   elf::File file_;
   game::Definition definition_;
   const elf::Symbol* threads_ = file_.symbol_named(ingame::kThreadsSymbol);
-  const elf::Symbol* mid_frame_ = file_.symbol_named(ingame::kMidFrameSymbol);
+  const elf::Symbol* frame_place_ = file_.symbol_named(ingame::kFramePlaceSymbol);
   std::deque<Type> described_;
   const Type* schema_ = nullptr;
   mutable std::once_flag has_read_types_;

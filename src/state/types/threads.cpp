@@ -52,8 +52,9 @@ Frame innermost_frame(const WorldView& world, uint64_t at) {
 
 }  // namespace
 
-bool Program::is_mid_frame(BytesView world) const {
-  return mid_frame_ != nullptr && part_of(world, mid_frame_->address, 1).front() != 0;
+ingame::FramePlace Program::place_in_frame(BytesView world) const {
+  if (frame_place_ == nullptr) return ingame::FramePlace::kNoSuchThread;
+  return static_cast<ingame::FramePlace>(part_of(world, frame_place_->address, 1).front());
 }
 
 std::vector<ThreadEntry> threads_of(const Program& program, BytesView world) {

@@ -20,7 +20,7 @@ tickrec::ingame::ThreadRecord* tickrec_threads = nullptr;
 TICKREC_OUTSIDE tickrec::ingame::Thread* tickrec_running_thread = nullptr;
 // Only the order of turns matters. So this has a name that a comparison passes over.
 uint64_t tickrec_turns = 0;
-bool tickrec_is_mid_frame = false;
+tickrec::ingame::FramePlace tickrec_frame_place{};
 extern uint64_t* tickrec_signal_mask;                    // In jumps.S.
 void tickrec_switch_stack(uint64_t* from, uint64_t to);  // In switches.S.
 }
@@ -199,6 +199,18 @@ bool is_inside_frame(const Thread& thread) {
          (thread.key == &outside_events && thread.deadline_ns == kNever);
 }
 
+FramePlace place_in_frame() {
+  if (first_by(is_inside_frame, turn_of) != nullptr) return FramePlace::kInside;
+  FramePlace place = FramePlace::kNoSuchThread;
+  for (const Thread* thread = first_thread(); thread != nullptr && !schedule.is_stopped;
+       thread = static_cast<const Thread*>(thread->next)) {
+    if (!thread->ends_steps || thread->state != State::kWaiting) continue;
+    if (thread->key == &schedule) return FramePlace::kAtEnd;
+    place = FramePlace::kWaiting;
+  }
+  return place;
+}
+
 // A thread that keeps looking, and never waits, is waiting all the same.
 void note_restlessness(uint32_t at_first, uint32_t once_napping) {
   constexpr uint32_t kMost = 10'000;
@@ -277,7 +289,7 @@ void run_threads() {
   tickrec_run_threads();
   schedule.rest_of_tokens = process.rest_of_tokens;
   end_interruptions();
-  tickrec_is_mid_frame = first_by(is_inside_frame, turn_of) != nullptr;
+  tickrec_frame_place = place_in_frame();
   put_stacks_in_world();
   if (!schedule.is_stopped) fail_if_deadlocked();
 }
