@@ -183,9 +183,13 @@ os::Task<> MarkJob::wait_for_holders_of_step() {
     found.insert(found.end(), listed.pieces().begin(), listed.pieces().end());
     return format::plan_window(found, {step(), step()}).whole();
   };
-  while (session_.now() < started_ + kLongestHolderWait) {
+  // A sender begins anew at each turn, so it must decide within one.
+  const UplinkOptions& options = session_.options;
+  const os::Duration longest =
+      options.is_from_unsent_file ? options.linger * 4 / 5 : kLongestHolderWait;
+  while (session_.now() < started_ + longest) {
     const size_t silent = co_await recall(context_, record_, take);
-    if (silent < session_.options.copies) co_return;
+    if (silent < options.copies) co_return;
     co_await os::sleep(session_.loop(), kRecallWait);
   }
 }

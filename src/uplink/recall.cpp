@@ -17,7 +17,7 @@ os::Task<size_t> recall(MarkContext& context, const SpooledMark& mark, TakeRecal
     calls.add(to, protocol::call(session.host, to, request, wait));
   size_t silent = 0;
   while (auto listed = co_await calls.next()) {
-    silent += listed->outcome ? 0 : 1;
+    silent += !listed->outcome && listed->outcome.error().cause() != Cause::kDenied ? 1 : 0;
     if (listed->outcome && take(*listed->outcome)) co_return 0;
   }
   co_return silent;

@@ -11,7 +11,7 @@ constexpr os::Duration kRecallWait = std::chrono::seconds(1);
 // Is given what one recorder has, and says whether that is enough.
 using TakeRecalled = std::function<bool(const protocol::ListPieces::Reply&)>;
 // Asks the session's recorders for pieces of the mark's steps that the history has forgotten.
-// Returns how many gave no answer, or 0 once `take` has had enough.
+// Returns how many were silent, or 0 once `take` has had enough. A denial is an answer.
 os::Task<size_t> recall(MarkContext& context, const SpooledMark& mark, TakeRecalled take,
                         os::Duration wait = kRecallWait);
 

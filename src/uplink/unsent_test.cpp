@@ -99,6 +99,22 @@ TEST_F(Unsent, AnOutageMayLastLongerThanAnUplinkWaits) {
   expect_the_crash_saved();
 }
 
+TEST_F(Unsent, ASenderEndsThoughAnOldStepsRecordersAreGoneForGood) {
+  start_all(6);
+  play(400s);
+  const std::vector<os::Address> holders = answer_to(press()).holders;
+  for (const os::Address& address : holders) recorders.erase(address);
+  play(20s);
+  const MarkId mark = press_at(Step(1000));
+  play(20s);
+  ASSERT_FALSE(answers.contains(mark));
+  room.end(Phase::kExited, 0);
+  universe.run_for(3s);
+  kill_uplink();
+  send_all();
+  EXPECT_THAT(files(), testing::Not(testing::Contains(EndsWith(".marks"))));
+}
+
 TEST_F(Unsent, AnUplinkThatGetsThroughRemovesItsCopy) {
   end_in_an_outage(Phase::kCrashed);
   EXPECT_THAT(files(), ElementsAre(EndsWith(".marks")));

@@ -255,6 +255,17 @@ TEST_F(Streaming, APressOfAnOldStepWaitsForTheRecordersThatHaveIt) {
   expect_saved(mark);
 }
 
+TEST_F(Streaming, ButNotForOnesThatTurnItsTokenAway) {
+  start_all(6);
+  play(400s);
+  for (auto& [address, recorder] : recorders)
+    recorder.gatekeeper().revoke(recorder.gatekeeper().identify("room/room").token_id);
+  const MarkId mark = press_at(Step(1000));
+  play(30s);
+  ASSERT_TRUE(answers.contains(mark));
+  EXPECT_EQ(answers.at(mark).reason, "denied");
+}
+
 TEST_F(Streaming, TenMinutesCutOffLoseNothing) {
   start_all(8);
   play(50s);

@@ -10,6 +10,7 @@
 #include "state/types/address_namer.hpp"
 #include "state/types/heap_blocks.hpp"
 #include "state/types/path.hpp"
+#include "state/types/range_index.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -75,6 +76,7 @@ class Differ {
       }
       std::reverse(left_.begin() + older, left_.end());
     }
+    compare_unwalked();
     if (is_whole && before_.program().definition().owns_its_memory) compare_saved_bytes();
     return std::move(found_);
   }
@@ -96,9 +98,57 @@ class Differ {
     if (!block || !after_.has(target, block->size)) return;
     const BytesView before = before_.bytes(target, block->size),
                     after = after_.bytes(target, block->size);
-    if (before == after || !seen_.emplace(target, target, nullptr).second) return;
-    if (!namer_) namer_.emplace(before_);
-    if (!namer_->is_typed(target)) report_bytes(types::finish_path(path), 0, before, after);
+    if (before == after || is_examined(target) || namer().is_typed(target)) return;
+    note_examined(target, block->size);
+    report_bytes(types::finish_path(path), 0, before, after);
+  }
+
+  // Whatever else the compared values lead to, such as the rest of a subclass, or what a std::any
+  // holds. No path names it, so it is compared as bytes.
+  void compare_unwalked() {
+    constexpr uint64_t kWord = sizeof(uint64_t);
+    types::HeapBlocks later_blocks(after_);
+    for (const types::Held& held : namer().all_held()) {
+      if (held.size == 0 || !is_examined(held.holder) || !after_.has(held.holder, kWord)) continue;
+      const auto block = blocks_.target_of(held.address),
+                 later = later_blocks.target_of(held.address);
+      if (!block || !later || block->payload != later->payload || block->size != later->size ||
+          (held.is_pointed_to && before_.read(held.holder) != after_.read(held.holder)))
+        continue;
+      const BytesView before = before_.bytes(held.address, held.size),
+                      after = after_.bytes(held.address, held.size);
+      for (auto at = before.begin();;) {
+        at = std::mismatch(at, before.end(), after.begin() + (at - before.begin())).first;
+        if (at == before.end()) break;
+        const uint64_t first = at - before.begin();
+        uint64_t end = first + 1;
+        if (!is_examined(held.address + first)) {
+          end = std::min(held.size, first - first % kWord + kWord);
+          report_words(held.address + first, before.substr(first, end - first),
+                       after.substr(first, end - first));
+        }
+        at = before.begin() + end;
+      }
+      note_examined(held.address, held.size);
+    }
+  }
+
+  void report_words(uint64_t address, BytesView before, BytesView after) {
+    if (++found_.count > most_listed_) return;
+    found_.first.push_back(
+        {namer().locate(address).name, "bytes " + to_hex(before), "bytes " + to_hex(after)});
+  }
+
+  const types::AddressNamer& namer() { return namer_ ? *namer_ : namer_.emplace(before_); }
+
+  bool is_examined(uint64_t address, uint64_t size = 1) const {
+    const auto is_any = [](bool) { return true; };
+    return examined_.any_of(address, 1, is_any) && examined_.any_of(address + size - 1, 1, is_any);
+  }
+
+  void note_examined(uint64_t address, uint64_t size) {
+    if (size > 0 && before_.has(address, size) && !is_examined(address, size))
+      examined_.add(address, size, true, [](bool) { return true; });
   }
 
   void report_bytes(std::string_view name, uint64_t first, BytesView before, BytesView after) {
@@ -116,6 +166,8 @@ class Differ {
   }
 
   void compare(const Pair& pair) {
+    if (pair.before && pair.before->type().kind != Kind::kLuaState)
+      note_examined(pair.before->address(), pair.before->type().size);
     if (!pair.before || !pair.after || pair.before->form() != pair.after->form())
       return report(pair);
     const Value &before = *pair.before, &after = *pair.after;
@@ -126,6 +178,9 @@ class Differ {
         report(pair);
       } else if (before.type().is_pointer()) {
         compare_untyped(pair.path, types::pointer_at(before_, before.type(), before.address()));
+      } else if (before.type().is_number() && before.type().size == sizeof(uint64_t) &&
+                 before_.has(before.address(), sizeof(uint64_t))) {
+        compare_untyped(pair.path, before_.read(before.address()));
       }
     } else if (before.form() == Form::kPointer) {
       if (differ(before, after)) report(pair);
@@ -139,10 +194,13 @@ class Differ {
   }
 
   bool differ(const Value& before, const Value& after) const {
-    if (before.type().is_pointer() && !before.is_text() && !after.is_text())
-      return types::pointer_at(before_, before.type(), before.address()) !=
-             types::pointer_at(after_, after.type(), after.address());
-    return before.digest() != after.digest();
+    if (!before.type().is_pointer()) return before.digest() != after.digest();
+    const uint64_t from = types::pointer_at(before_, before.type(), before.address());
+    const uint64_t to = types::pointer_at(after_, after.type(), after.address());
+    if (!before.is_text() && !after.is_text()) return from != to;
+    // A text may have been copied, but a cursor in a buffer has moved whatever follows it.
+    const bool is_cursor = after_.has(to) && !types::HeapBlocks(after_).at(to);
+    return before.digest() != after.digest() || (from != to && is_cursor);
   }
 
   // A pointer that is not the first way to its target is followed too, unless it has moved.
@@ -177,6 +235,8 @@ class Differ {
         before.type().kind != Kind::kBits && element == after.type().element && is_flat(*element);
     const types::Elements old_ones = types::elements_of(before_, before.type(), before.address());
     const types::Elements new_ones = types::elements_of(after_, after.type(), after.address());
+    if (can_skip && old_ones.scattered.empty())
+      note_examined(old_ones.first, old_ones.count * element->size);
     for (uint64_t i = 0; i < std::max(old_ones.count, new_ones.count); ++i) {
       if (can_skip && i < std::min(old_ones.count, new_ones.count) &&
           have_same_bytes(old_ones.address(i), new_ones.address(i), *element))
@@ -217,6 +277,7 @@ class Differ {
   const uint64_t most_listed_;
   types::HeapBlocks blocks_;  // Of `before_`, as is the next.
   std::optional<types::AddressNamer> namer_;
+  types::RangeIndex<bool> examined_;  // Of `before_`.
   std::vector<Pair> left_;
   std::deque<Pair> tables_;  // Lua's wait in line, so that each gets its shortest path.
   std::set<std::tuple<uint64_t, uint64_t, const types::Type*>> seen_, listed_;

@@ -148,6 +148,17 @@ bool AddressNamer::is_a_member(uint64_t address, const Type& type) const {
                     type);
 }
 
+std::vector<Held> AddressNamer::all_held() const {
+  index_->census.follow_untyped();
+  std::vector<Held> all;
+  for (const Region& region : index_->census.regions()) {
+    if (region.from == nullptr || region.is_in_lua) continue;
+    all.push_back({region.address, region.count * region.stride(), region.holder_address,
+                   region.holder == nullptr || region.holder->original().is_pointer()});
+  }
+  return all;
+}
+
 bool AddressNamer::is_equal_route(uint64_t pointer_address) const {
   const uint64_t target = index_->world.read(pointer_address);
   const Region* region = index_->census.leaf_at(target).region;

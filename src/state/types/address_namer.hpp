@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "state/types/world_view.hpp"
 
@@ -10,6 +11,13 @@ namespace tickrec::types {
 struct Place {
   // Such as "enemies[412].health", "g_cache+8" or "lua -> ... -> (96 bytes)+40".
   std::string name;
+};
+
+// Memory that a pointer or a container leads to, whether or not its type is known.
+struct Held {
+  uint64_t address = 0, size = 0;
+  uint64_t holder = 0;         // The address of that pointer or container.
+  bool is_pointed_to = false;  // The holder is one word, which has an address in it.
 };
 
 // Names any address in a world or its library. Valid until the game next runs.
@@ -35,6 +43,8 @@ class AddressNamer {
   bool is_equal_route(uint64_t pointer_address) const;
   // Whether a struct's field of that type is known to start there.
   bool is_a_member(uint64_t address, const Type& type) const;
+  // All of it but Lua's, each part after the one that has its holder.
+  std::vector<Held> all_held() const;
 
  private:
   class Index;

@@ -99,6 +99,26 @@ def test_diff_lists_bytes_of_no_type(shop):
     assert [one["path"] for one in changes] == ["pool+16"]
 
 
+HELD_OUT_OF_SIGHT = {
+    "any": ("std::any held = std::string(\"idle\");", 'std::any_cast<std::string&>(held) = "dead";'),
+    "two deep": ("void* held = new std::vector<int>{1, 2};", "(*(std::vector<int>*)held)[1] = 7;"),
+    "subclass": ("struct Base { int x = 0; }; struct More : Base { int ammo = 0, rest[9]{}; };"
+                 "Base* held = new More;", "((More*)held)->rest[8] = 7;"),
+    "middle": ("int* held = new int[9]() + 4;", "held[-3] = 7;"),
+    "handle": ("uintptr_t held = uintptr_t(new long[4]());", "((long*)held)[2] = 7;"),
+    "cursor": ("char buffer[64]{}; char* held = buffer;", "*held++ = 0;")}
+
+
+@pytest.mark.parametrize("case", HELD_OUT_OF_SIGHT)
+def test_diff_lists_what_no_path_names(shop, case):
+    fields, change = HELD_OUT_OF_SIGHT[case]
+    game = world(fields, f"if (n == 9) {{ {change} }}", headers=["any", "string", "vector"])
+    file = shop.play(shop.build(game), 10)
+    changes = shop.json("diff", file, 8, 9)["changes"]
+    assert changes and all(one["path"].startswith("held") for one in changes)
+    assert shop.json("diff", file, 9, 10)["count"] == 0
+
+
 def test_an_engines_saved_bytes_are_listed_and_not_logged_as_new(shop):
     game = engine("struct Saved { int first; };", "drops.push_back(n);\ndrops[0] = 1;")
     file = shop.play(shop.build(game, options=["-O0", "--tickrec-own-memory"]), 10)
