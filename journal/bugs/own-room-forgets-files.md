@@ -11,4 +11,4 @@ Kind: wrong answers. State: fixed.
 
 **Cost.** Such a verdict takes longer.
 
-**Test.** None yet.
+**Test.** `test_methods.py::test_a_patch_does_not_read_back_the_file_that_the_original_wrote`, seen to fail at f9183b62.

@@ -70,6 +70,15 @@ def test_another_layout_plays_from_step_0(shop, file):
     assert (second["method"], hp_in(second)) == ("from_step_0", 20)
 
 
+def test_a_patch_does_not_read_back_the_file_that_the_original_wrote(shop, monkeypatch, tmp_path):
+    monkeypatch.chdir(tmp_path)
+    report = shop.try_patch(world("int gold = 0, loaded = 0;", """++gold;
+        if (n == 20) std::ofstream("save") << gold;
+        if (n == 80) std::ifstream("save") >> loaded;""", headers=["fstream"]),
+                            "loaded = 0;", "loaded = 0, bonus = 50;", "<< gold", "<< gold + bonus")
+    assert (report["verdict"], report["doubt"]) == ("inconclusive", "unrecorded")
+
+
 def test_a_warm_cache_passes_no_patch_that_its_own_past_would_fail(shop, file):
     spends_early = ("/* count */", "turns += n == 20;", "n == 80", "n == 80 && turns > 0")
     assert rerun(shop, file, *COUNTS[:2])["verdict"] == "equivalent"
