@@ -1,7 +1,10 @@
 # Fourteen bugs of engines that own their memory, lost starts and take-overs
-Kind: re-run. State: open.
+Kind: re-run. State: partly fixed.
 
-**Found by** a model tester at f9183b62, with folder recordings. Each passed with its trigger left out. The causes are from reading, below `src/`. No fix has been tried, and none has a test yet.
+**Found by** a model tester at f9183b62, with folder recordings. Each passed with its trigger left out. The causes are from reading, below `src/`.
+
+Their own files say what became of [1, 2 and 6](restored-engine-gets-stale-answers.md), [3](global-constructor-reads.md), [4](outside-thread-is-inside.md),
+[5, 9, 12, 13 and 14](taken-over-engine-lacks-answers.md) and [7](lost-start-static-identical.md). Only 7 and a part of 3 are open.
 
 ## Saved marks that do not re-run, and wrong verdicts
 
@@ -51,10 +54,3 @@ Kind: re-run. State: open.
 - Read only: `clients` may call a broadcast "lost" for a client that showed step 0 while it loaded (matcher.cpp, `recorded_through`).
 - Passed: two take-overs in a row of a server with outside jobs, background work, timers, TCP and UDP threads, and a re-run of the first; `prove`, `find` and `history` on an engine with no start.
 - Not run: a cluster, workers, faults under load, and the client library (only read).
-
-## Fixes that were weighed
-
-`test_open_bugs_of_engines.py` shows 1, 2, 3 and 6 as expected failures. These fixes were thought through, and not built.
-
-- For 1 and 2, to keep later runs of a file would let an engine that streams one file use up the 32 MiB and 512 pieces, which later statics need. Later answers need a budget of their own.
-- For 3, to run the constructors in `create` and `load` would give their `rand()` the world's generator, which differs at a restore. They need an asker of their own, as statics have.

@@ -97,6 +97,7 @@ constexpr CallRule kRules[] = {
     {.request = Request::kPutInput, .ask = calls::put_input},
     {.request = Request::kTakeInput, .ask = calls::take_input},
     {.request = Request::kSlice, .ask = calls::slice},
+    {.request = Request::kConstructorsInput, .ask = calls::constructors_input},
 };
 // clang-format on
 static_assert(std::ranges::is_sorted(kRules, {}, &CallRule::request));

@@ -31,7 +31,7 @@ void log_names_beside(IoSource& io, const char* path);
 
 // process_calls.cpp
 Ask clock, fact, set_mask, set_variable, restore_setting, log_state, recall_state, begin_results,
-    report_results, repeat, slice, sleep, recall_draw, keep_draw;
+    report_results, repeat, slice, sleep, recall_draw, keep_draw, constructors_input;
 Note note_variable;
 bool is_fact_of_a_file(uint64_t fact);
 bool is_handled_by_game(int signal);

@@ -19,7 +19,8 @@ class Unrecorded : public Error {
   explicit Unrecorded(const std::string& what) : Error(Cause::kRefused, what) {}
 };
 
-// Which part of a restored engine asks: the address of a static's guard, or one of these.
+// Which part of a restored engine asks: the address of a static's guard,
+// ingame::kConstructorsAsker, or one of these.
 using Asker = uint64_t;
 constexpr Asker kStepAsker = 0;  // A step, outside any static's initialiser.
 constexpr Asker kLoadAsker = 1;

@@ -39,7 +39,7 @@ int64_t fact(IoSource& io, const IoCall& call) {
     return error < 0 ? error : static_cast<int64_t>(bytes.size());
   };
   // As a game loads, and in the log of a build that recorded nothing, there are no readings.
-  if (!state.clock) {
+  if (!state.clock && ingame::exchange().running_static != ingame::kConstructorsAsker) {
     io.recall_first_answers(call);
     const auto recalled = state.answers.find({ReadingKind::kFact, call.path, 0, call.number});
     if (recalled != state.answers.end())
@@ -128,6 +128,15 @@ int64_t keep_draw(IoSource& io, const IoCall& call) {
   if (!io.is_live()) return 0;
   io.log({ReadingKind::kDevice, call.path, call.number, ingame::exchange().step, 0, call.bytes()});
   return 0;
+}
+
+// The reading is a first answer like any other.
+int64_t constructors_input(IoSource& io, const IoCall& call) {
+  const Reading recorded{ReadingKind::kFact, call.path,
+                         static_cast<uint64_t>(ingame::Fact::kSystemValue)};
+  if (io.is_live()) io.keep(recorded);
+  io.recall_first_answers(call);
+  return io.state.answers.contains(question_of(recorded)) ? 1 : 0;
 }
 
 int64_t begin_results(IoSource& io, const IoCall& call) {

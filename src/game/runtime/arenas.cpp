@@ -11,6 +11,8 @@
 
 #include "game/runtime/shared_pages.hpp"
 
+REAL(close);
+REAL(openat);
 REAL(mmap);
 REAL(munmap);
 REAL(mprotect);
@@ -126,12 +128,23 @@ void* map_again(void* address, uint64_t bytes) {
   return is_found ? address : refuse(ENOMEM);
 }
 
+// A mapping of a constructor's file is the machine's own, as is all of such an engine's memory.
+void* map_in_process(void* address, size_t size, int access, int flags, int fd, off_t offset) {
+  const char* const path = (flags & MAP_ANONYMOUS) == 0 ? path_opened_by_constructor(fd) : nullptr;
+  if (path == nullptr) return __real_mmap(address, size, access, flags, fd, offset);
+  const int file = __real_openat(AT_FDCWD, path, O_RDONLY | O_CLOEXEC);
+  if (file < 0) return MAP_FAILED;
+  void* const pages = __real_mmap(address, size, access, flags, file, offset);
+  __real_close(file);
+  return pages;
+}
+
 }  // namespace
 
 extern "C" {
 
 void* __wrap_mmap(void* address, size_t size, int access, int flags, int fd, off_t offset) {
-  if (!allocates_in_world()) return __real_mmap(address, size, access, flags, fd, offset);
+  if (!allocates_in_world()) return map_in_process(address, size, access, flags, fd, offset);
   if (size == 0) return refuse(EINVAL);
   if ((access & PROT_EXEC) != 0) return refuse(EACCES);
   if ((flags & MAP_FIXED_NOREPLACE) != 0) return refuse(EEXIST);

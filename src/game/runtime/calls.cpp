@@ -17,6 +17,7 @@
 #include "game/runtime/thread_locals.hpp"
 
 extern "C" {
+void tickrec_wipe_traces();  // In enter.S.
 // From cmake/game_sections.ld.
 extern void (*const tickrec_constructors_begin[])();
 extern void (*const tickrec_constructors_end[])();
@@ -86,8 +87,8 @@ void load(uint64_t answer_request, uint64_t schedule_jobs) {
     remember_first_console_pointers();
   }
   if (_ZNSt6locale7classicEv != nullptr) fill_character_caches(_ZNSt6locale7classicEv());
-  if (owns_its_memory()) run_constructors();
   remember_first_state();
+  remember_machines_processor();
 }
 
 void replace_own_state(void* state) {
@@ -195,6 +196,33 @@ void adopt(uint64_t constructor_bytes, uint64_t spare_bytes) {
   if (spare_bytes > 0) heap().add_region(end + constructor_bytes, world.heap_end);
 }
 
+[[gnu::always_inline]] inline void catch_exceptions(Exchange& call, const auto& work) {
+  try {
+    TICKREC_NOTE_ESCAPING_THROWS();
+    work();
+  } catch (const std::exception& exception) {
+    if (process.has_refused_memory && dynamic_cast<const std::bad_alloc*>(&exception) != nullptr)
+      fail_as_full("it asked for more than any world holds");
+    std::snprintf(call.failure, sizeof call.failure, "it threw an exception: %s", exception.what());
+  } catch (...) {
+    std::strcpy(call.failure, "it threw something that is not a std::exception");
+  }
+}
+
+// Not as it is loaded, since its answers come only later. Returns whether the call can go on.
+[[gnu::noinline]] bool construct_engine(Exchange& call) {
+  static bool has_begun = false;
+  if (std::exchange(has_begun, true)) return true;
+  run_aside([](int) { take_processor_model_for_constructors(); });
+  process.is_constructing = process.may_change_world = true;
+  catch_exceptions(call, run_constructors);
+  detach_streams();
+  process.is_constructing = false;
+  remember_first_state();
+  tickrec_wipe_traces();
+  return call.failure[0] == '\0';
+}
+
 void carry_out(Exchange& call) {
   const auto [first, second, third] = call.arguments;
   switch (call.call) {
@@ -252,7 +280,9 @@ void fail_call(const char* format, ...) {
 }
 
 void abandon_call() {
-  if (!is_in_job()) process.may_use_heap = process.is_playing = false;
+  if (!is_in_job())
+    process.may_use_heap = process.is_playing = process.is_constructing = process.takes_input =
+        false;
   tickrec_leave(&lane());
 }
 
@@ -260,10 +290,13 @@ extern "C" void tickrec_carry_out_call() {
   Exchange& call = exchange();
   const bool leaves_world_alone =
       call.call == Call::kLoad || call.call == Call::kUnload || call.call == Call::kDraw;
+  if (owns_its_memory()) {
+    note_calling_thread();
+    if (call.call != Call::kLoad && call.call != Call::kUnload && !construct_engine(call)) return;
+  }
   process.may_use_heap = !owns_its_memory() && !leaves_world_alone;
   process.is_playing = call.call != Call::kLoad && call.call != Call::kUnload;
   process.may_grow = game.heap_bytes == nullptr && !leaves_world_alone;
-  if (owns_its_memory()) note_calling_thread();
   forget_scopes();
   process.rest_of_tokens = nullptr;
   if (&__signgam != nullptr) __signgam = 0;
@@ -274,16 +307,7 @@ extern "C" void tickrec_carry_out_call() {
     take_state_from_world();
     attach_streams();
   }
-  try {
-    TICKREC_NOTE_ESCAPING_THROWS();
-    carry_out(call);
-  } catch (const std::exception& exception) {
-    if (process.has_refused_memory && dynamic_cast<const std::bad_alloc*>(&exception) != nullptr)
-      fail_as_full("it asked for more than any world holds");
-    std::snprintf(call.failure, sizeof call.failure, "it threw an exception: %s", exception.what());
-  } catch (...) {
-    std::strcpy(call.failure, "it threw something that is not a std::exception");
-  }
+  catch_exceptions(call, [&] { carry_out(call); });
   leave_open_scopes();
   if (process.is_playing) {
     detach_streams();

@@ -187,7 +187,6 @@ void (*log_instruction_results)() = nullptr;
 void remember_first_state() {
   first_state = state_now();
   first_float_modes = float_modes();
-  remember_machines_processor();
 }
 
 void note_start_of_scope() {

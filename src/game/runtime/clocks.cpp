@@ -59,6 +59,8 @@ int64_t work_ns() {
 // Drawing, and the log of an older build, have no reading, and get the room's age in game time.
 int64_t read_ns(int64_t ClockReading::* which) {
   ClockReading reading{};
+  // Constructors find the time 0, in every process.
+  if (process.is_constructing) return count_waits() * kWaitNs;
   const bool is_read = ask_loader(Request::kClock, nullptr, 0, &reading, sizeof reading) == 0;
   return (is_read ? reading.*which * kMicrosecondNs : game_time_ns()) + count_waits() * kWaitNs;
 }
@@ -66,7 +68,7 @@ int64_t read_ns(int64_t ClockReading::* which) {
 // It must not go back after a step that waited, or in a room that has taken a world over.
 int64_t steady_ns() {
   const int64_t age = kSteadyStartNs + read_ns(&ClockReading::age_us);
-  if (!process.may_change_world) return age;
+  if (!process.may_change_world || process.is_constructing) return age;
   has_looked = true;
   WorldHeader& world = world_header();
   if (age + world.clock_lead_ns < world.clock_latest_ns)

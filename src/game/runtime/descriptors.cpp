@@ -14,6 +14,7 @@
 #include <span>
 #include <utility>
 
+#include "game/runtime/constructors_input.hpp"
 #include "game/runtime/open_files.hpp"
 
 REAL(openat);
@@ -99,6 +100,8 @@ int64_t describe(int64_t result, const char* path, const FileStatus& status, str
 }
 
 int open_at(int folder, const char* path, int flags, unsigned permissions) {
+  const ConstructorsInput input(
+      (flags & (O_ACCMODE | O_CREAT | O_DIRECTORY | O_NONBLOCK)) == O_RDONLY && folder == AT_FDCWD);
   if (!must_be_reproducible()) return __real_openat(folder, path, flags, permissions);
   const int slot = to_int(with_whole_path(
       folder, path, [&](const char* whole) { return open_file(whole, flags, permissions); }));
@@ -263,6 +266,8 @@ int __wrap_posix_fallocate(int descriptor, off_t offset, off_t length) {
 }
 
 int __wrap_fstatat(int folder, const char* path, struct stat* out, int flags) {
+  const ConstructorsInput input(folder == AT_FDCWD ||
+                                (process.is_constructing && file_of(folder) != nullptr));
   if (!must_be_reproducible()) return __real_fstatat(folder, path, out, flags);
   if (*path == '\0' && (flags & AT_EMPTY_PATH) != 0) return __wrap_fstat(folder, out);
   return to_int(with_whole_path(folder, path, [&](const char* whole) {

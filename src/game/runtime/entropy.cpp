@@ -4,6 +4,7 @@
 #include <cerrno>
 #include <cstdlib>
 
+#include "game/runtime/constructors_input.hpp"
 #include "game/runtime/open_files.hpp"
 #include "game/runtime/static_draws.hpp"
 
@@ -14,6 +15,7 @@ namespace tickrec::ingame {
 extern "C" {
 
 ssize_t __wrap_getrandom(void* to, size_t size, unsigned flags) {
+  const ConstructorsInput input;
   const StaticsDraw statics;
   if (statics.recall(to, size)) return static_cast<ssize_t>(size);
   if (!must_be_reproducible()) return __real_getrandom(to, size, flags);

@@ -84,9 +84,10 @@ enum class Request : uint32_t {
   // These two finish on another thread, and give -EINPROGRESS until then. `number` names the call.
   kLookUpHost,  // As kFact, for Fact::kHost.
   kSyncOutside,
-  kPutInput,   // `data` is a player's number and a decoded input.
-  kTakeInput,  // Gives the next such. `number` is 1 for those that the step has left.
-  kSlice,      // Gives 1 if a server's thread must stop here: see thread_slices.hpp.
+  kPutInput,           // `data` is a player's number and a decoded input.
+  kTakeInput,          // Gives the next such. `number` is 1 for those that the step has left.
+  kSlice,              // Gives 1 if a server's thread must stop here: see thread_slices.hpp.
+  kConstructorsInput,  // Gives 1 if that is recorded: see constructors_input.hpp.
 };
 
 // What else a game can ask about its machine. The values are stored, so they never change.
@@ -116,6 +117,9 @@ constexpr const char* kChangedConsoleSubject = "its changed console";
 
 // For kRecallDraw and kKeepDraw.
 constexpr const char* kStaticsSubject = "its statics";
+// For kConstructorsInput, and what Exchange::running_static has while they run.
+constexpr const char* kConstructorsSubject = "its engine's constructors";
+constexpr uint64_t kConstructorsAsker = 3;
 // Of an empty reading in each step of an engine that may ask again: see format/first_answers.hpp.
 constexpr const char* kFirstAnswersSubject = "its first answers";
 

@@ -11,6 +11,7 @@
 #include <cstring>
 #include <string>
 
+#include "game/runtime/constructors_input.hpp"
 #include "game/runtime/open_files.hpp"
 #include "game/runtime/process_settings.hpp"
 
@@ -98,6 +99,7 @@ int set_variable(std::string_view name, const char* value, bool replaces) {
 
 template <typename Id>
 Id id_of(int64_t ProcessIds::* which, Id (*real)() noexcept) {
+  const ConstructorsInput input;
   if (!is_recorded()) return real();
   ProcessIds ids{};
   ask_fact(Fact::kProcessIds, "its process", &ids, sizeof ids);
@@ -109,12 +111,14 @@ Id id_of(int64_t ProcessIds::* which, Id (*real)() noexcept) {
 extern "C" {
 
 char* __wrap_getcwd(char* to, size_t room) {
+  const ConstructorsInput input;
   return is_recorded() ? ask_path(Fact::kRealPath, ".", to, room) : __real_getcwd(to, room);
 }
 
 char* __wrap_get_current_dir_name() { return __wrap_getcwd(nullptr, 0); }
 
 char* __wrap_realpath(const char* path, char* to) {
+  const ConstructorsInput input;
   if (!is_recorded()) return __real_realpath(path, to);
   return ask_path(Fact::kRealPath, path, to, to != nullptr ? PATH_MAX : 0);
 }
@@ -122,6 +126,7 @@ char* __wrap_realpath(const char* path, char* to) {
 char* __wrap_canonicalize_file_name(const char* path) { return __wrap_realpath(path, nullptr); }
 
 ssize_t __wrap_readlinkat(int folder, const char* path, char* to, size_t room) {
+  const ConstructorsInput input;
   if (!is_recorded()) return __real_readlinkat(folder, path, to, room);
   const int64_t length = with_whole_path(folder, path, [&](const char* whole) {
     return ask_fact(Fact::kLinkTarget, whole, to, room);
@@ -134,15 +139,18 @@ ssize_t __wrap_readlink(const char* path, char* to, size_t room) {
 }
 
 int __wrap_statvfs(const char* path, struct statvfs* out) {
+  const ConstructorsInput input;
   if (!is_recorded()) return __real_statvfs(path, out);
   return std::min(to_int(ask_fact(Fact::kDiskSpace, path, out, sizeof *out)), 0);
 }
 
 char* __wrap_getenv(const char* name) {
+  const ConstructorsInput input;
   return is_recorded() ? ask_variable(name) : __real_getenv(name);
 }
 
 char* __wrap_secure_getenv(const char* name) {
+  const ConstructorsInput input;
   return is_recorded() ? ask_variable(name) : __real_secure_getenv(name);
 }
 
@@ -166,6 +174,7 @@ int __wrap_putenv(char* setting) {
 // Allocators ask for the page's size, which a patch may then do too.
 int64_t __wrap_sysconf(int name) {
   if (name == _SC_PAGESIZE) return kPageBytes;
+  const ConstructorsInput input;
   if (!is_recorded()) return __real_sysconf(name);
   int64_t value = -1;
   ask_fact(Fact::kSystemValue, ("sysconf " + std::to_string(name)).c_str(), &value, sizeof value);
@@ -175,6 +184,7 @@ int64_t __wrap_sysconf(int name) {
 int __wrap_get_nprocs() { return static_cast<int>(__wrap_sysconf(_SC_NPROCESSORS_ONLN)); }
 
 int __wrap_uname(utsname* out) {
+  const ConstructorsInput input;
   if (!is_recorded()) return __real_uname(out);
   return std::min(to_int(ask_fact(Fact::kSystemNames, "its system", out, sizeof *out)), 0);
 }

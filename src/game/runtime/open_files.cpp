@@ -25,6 +25,8 @@ constexpr int kFirstDescriptor = 30000;
 constexpr int kFlagsThatMatter = O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_APPEND | O_DIRECTORY |
                                  O_NOFOLLOW | O_NONBLOCK | O_SYNC;
 
+std::array<bool, FileHandle::kCount> is_constructors;
+
 const char* asset_at(const char* path, size_t& size) {
   while (std::strncmp(path, "./", 2) == 0) path += 2;
   return static_cast<const char*>(tickrec_asset(path, &size));
@@ -94,7 +96,9 @@ bool OpenFile::can_read() const { return (handle.flags & O_ACCMODE) != O_WRONLY;
 bool OpenFile::can_write() const { return (handle.flags & O_ACCMODE) != O_RDONLY; }
 int OpenFile::descriptor() const { return kFirstDescriptor + handle.slot; }
 
-bool is_playing_here() { return process.is_playing && is_worlds_thread(); }
+bool is_playing_here() {
+  return process.is_playing ? is_worlds_thread() : is_engines_constructor();
+}
 
 OpenFile& file_in(int slot) {
   take_turn();
@@ -106,6 +110,11 @@ OpenFile* file_of(int descriptor) {
   if (slot >= FileHandle::kCount || !is_playing_here()) return nullptr;
   OpenFile& file = file_in(static_cast<int>(slot));
   return file.is_open() ? &file : nullptr;
+}
+
+const char* path_opened_by_constructor(int descriptor) {
+  const OpenFile* const file = owns_its_memory() ? file_of(descriptor) : nullptr;
+  return file != nullptr && is_constructors[file->handle.slot] ? file->path : nullptr;
 }
 
 bool has_file_open_to_read() {
@@ -122,6 +131,7 @@ int64_t open_file(const char* path, int flags, unsigned permissions, int slot) {
 
   OpenFile& file = file_in(slot);
   file.handle = {slot, flags & kFlagsThatMatter};
+  if (owns_its_memory()) is_constructors[slot] = process.is_constructing;
   file.closes_on_exec = (flags & O_CLOEXEC) != 0;
   std::strcpy(file.path, path);
   if (!file.can_write() && is_asset(path)) {

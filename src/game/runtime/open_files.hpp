@@ -51,6 +51,8 @@ OpenFile& file_in(int slot);
 OpenFile* file_of(int descriptor);
 bool has_file_open_to_read();
 bool is_playing_here();
+// Null unless a constructor of an engine that owns its memory did.
+const char* path_opened_by_constructor(int descriptor);
 
 // Gives a slot: `slot` itself, if one is named. An asset of that name comes before the disk's file.
 int64_t open_file(const char* path, int flags, unsigned permissions, int slot = -1);

@@ -10,6 +10,7 @@
 #include <cstring>
 #include <string_view>
 
+#include "game/runtime/constructors_input.hpp"
 #include "game/runtime/open_files.hpp"
 #include "game/runtime/process_settings.hpp"
 
@@ -157,6 +158,7 @@ extern "C" {
 }
 
 int __wrap_faccessat(int folder, const char* path, int access, int flags) {
+  const ConstructorsInput input(folder == AT_FDCWD);
   if (!must_be_reproducible()) return __real_faccessat(folder, path, access, flags);
   return to_int(with_whole_path(folder, path,
                                 [&](const char* whole) { return check_access(whole, access); }));

@@ -31,8 +31,10 @@ namespace tickrec::ingame {
 struct Process {
   // False while the dynamic loader runs the C++ runtime's constructors, and between calls.
   bool may_use_heap = false;
-  bool is_playing = false;  // In any call that makes, steps or draws a world.
-  bool may_grow = false;    // Whether the world may, in this part of the call.
+  bool is_playing = false;       // In any call that makes, steps or draws a world.
+  bool is_constructing = false;  // These two are in constructors_input.hpp.
+  bool takes_input = false;
+  bool may_grow = false;  // Whether the world may, in this part of the call.
   bool may_change_world = false;
   bool has_refused_memory = false;  // In this call.
   uint64_t clock_readings = 0;      // In this call.
@@ -106,9 +108,11 @@ inline bool allocates_in_world() {
 inline bool is_worlds_thread() {
   return is_in_call() || (owns_its_memory() && is_engines_thread());
 }
+inline bool is_engines_constructor() { return process.is_constructing && is_in_call(); }
 // Whether what libc answers now can reach the world.
 inline bool must_be_reproducible() {
-  return process.is_playing && lane().outside_depth == 0 && is_worlds_thread();
+  if (!process.is_playing) return process.takes_input && is_in_call();
+  return lane().outside_depth == 0 && is_worlds_thread();
 }
 
 // For a constructor of the library, which cannot fail. The first call then does, with this text.

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstring>
 
+#include "game/runtime/clocks.hpp"
 #include "game/runtime/process.hpp"
 
 extern "C" {
@@ -20,6 +21,8 @@ namespace {
 
 using Model = std::array<uint32_t, std::size(WorldHeader().processor_model)>;
 constexpr size_t kNameWords = 3;
+
+constexpr const char* kSubject = "its processor";
 
 Model machines, resolved_for;
 
@@ -43,6 +46,16 @@ Model as_far_as_possible(const Model& wanted) {
   return possible;
 }
 
+void take(const Model& model) {
+  if (model == Model() || model_bytes() == 0) return;
+  if (resolved_for != model) {
+    resolved_for = model;
+    give_to_libgcc(as_far_as_possible(model));
+    resolve_functions_again();
+  }
+  give_to_libgcc(model);
+}
+
 }  // namespace
 
 void remember_machines_processor() {
@@ -60,15 +73,16 @@ void ask_for_processor_model() {
   run_aside([](int) { take_processor_model(); });
 }
 
-void take_processor_model() {
-  const Model worlds = std::to_array(world_header().processor_model);
-  if (worlds == Model() || model_bytes() == 0) return;
-  if (resolved_for != worlds) {
-    resolved_for = worlds;
-    give_to_libgcc(as_far_as_possible(worlds));
-    resolve_functions_again();
-  }
-  give_to_libgcc(worlds);
+void take_processor_model() { take(std::to_array(world_header().processor_model)); }
+
+// A new room's constructors run before its world has the model.
+void take_processor_model_for_constructors() {
+  if (model_bytes() == 0) return;
+  if (exchange().call == Call::kResume) return take_processor_model();
+  Model model = machines;
+  ask_loader(is_live_room() ? Request::kLogState : Request::kRecallState, kSubject, 0, model.data(),
+             sizeof model);
+  take(model);
 }
 
 }  // namespace tickrec::ingame

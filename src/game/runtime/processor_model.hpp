@@ -10,5 +10,7 @@ void remember_machines_processor();
 void ask_for_processor_model();
 // As each call starts. It must run aside.
 void take_processor_model();
+// For those of an engine that owns its memory.
+void take_processor_model_for_constructors();
 
 }  // namespace tickrec::ingame

@@ -28,6 +28,7 @@ void note_static(const void* guard) {
 }
 
 size_t running_static() {
+  if (process.is_constructing) return kConstructorsAsker;
   for (size_t level = is_in_call() ? depth : 0; level-- > 0;) {
     if (nested[level].guard[1] != 0) return reinterpret_cast<size_t>(nested[level].guard);
   }
@@ -38,6 +39,11 @@ StaticsDraw::StaticsDraw() {
   if (!owns_its_memory() || !is_in_call() || !must_be_reproducible() || !process.may_change_world)
     return;
   take_turn();
+  if (process.is_constructing) {
+    static uint32_t draws = 0;
+    name_ = kConstructorsAsker << 32 | draws++;
+    return;
+  }
   forget_finished();
   if (depth == 0) return;
   Initialiser& running = nested[depth - 1];

@@ -15,6 +15,7 @@
 #include <utility>
 
 #include "game/runtime/console.hpp"
+#include "game/runtime/constructors_input.hpp"
 #include "game/runtime/leftovers.hpp"
 #include "game/runtime/open_files.hpp"
 
@@ -287,6 +288,8 @@ void detach_streams() { run_aside(detach_all); }
 extern "C" {
 
 FILE* __wrap_fopen(const char* path, const char* mode) {
+  const ConstructorsInput reads(process.is_constructing && *mode == 'r' &&
+                                std::strchr(mode, '+') == nullptr);
   return must_be_reproducible() ? open_stream(path, mode) : __real_fopen(path, mode);
 }
 ALIAS(fopen64, fopen);

@@ -306,3 +306,13 @@ def test_a_patch_that_changes_every_step_keeps_its_graft_beside_statics(shop):
                   "static long total; total += 3; sum += total;")
     report = shop.try_patch(game, "+= 3", "+= 4")
     assert (report["method"], report["first_difference"]["step"]) == ("graft", 51), report
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_static_that_is_filled_again_from_other_inputs_is_not_trusted(shop):
+    game = world("long gold = 0;", f"""static const long prize = pot(n < 100 ? 12 : 30);
+        if (n >= {OLD - 9}) gold += prize;""",
+                 "[[gnu::noipa]] long pot(long players) { return players > 10 ? 100 : 0; }")
+    original, patch = shop.build_all(game, edited(game, "players > 10", "players > 20"))
+    report = shop.json("rerun", without_start(shop, original), "--build", patch, code=None)
+    assert report["verdict"] in ("differs", "inconclusive")

@@ -131,10 +131,70 @@ def test_a_thread_is_outside_the_world_if_it_started_in_a_scope(shop, scope, dra
                       "#include <atomic>\n#include <cstdlib>\n#include <thread>\n"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_a_global_may_be_made_from_a_variable(shop):
+GLOBALS = {
+    "variable": 'getenv("SPEED") != nullptr', "file": 'byte_at("rules")', "random": "arc4random()",
+    "stream": '[] { std::ifstream in("rules"); return in.get(); }()',
+    "status": 'std::filesystem::exists("rules")',
+    "clock": "std::chrono::steady_clock::now().time_since_epoch().count() + time(nullptr)"}
+HEADERS = "#include <chrono>\n#include <filesystem>\n#include <fstream>\n"
+
+
+@pytest.mark.parametrize("value", GLOBALS)
+def test_a_global_may_be_made_from_what_its_constructor_reads(shop, tmp_path, value):
+    source = engine("", "drops = {speed};", f"{HEADERS}{FILES} int speed = {GLOBALS[value]};")
+    game = build(shop, source)
     shop.env["SPEED"] = "4"
-    file = play(shop, engine("", "drops = {speed};",
-                             FILES + 'const int speed = getenv("SPEED") != nullptr;'))
+    file = shop.play(game, 100, lead=50)
+    later, = run_server(shop, file, game, "--take-over").glob("*.tickrec")
     del shop.env["SPEED"]
-    shop.tickrec("rerun", file)
+    (tmp_path / "rules").unlink()
+    patch = build(shop, edited(source, "drops = {", "if (n < 999) drops = {"))
+    for target in ([file], [file, "--from", 0], [later], [file, "--build", patch]):
+        shop.tickrec("rerun", *target)
+
+
+def test_a_patch_that_starts_to_use_such_a_global_differs(shop):
+    source = engine("", "if (n == 1) drops = {speed}; else drops = {0};",
+                    FILES + 'int speed = getenv("SPEED") != nullptr;')
+    shop.env["SPEED"] = "4"
+    file = play(shop, source)
+    del shop.env["SPEED"]
+    patch = build(shop, edited(source, "{0}", "{n > 80 ? speed : 0}"))
+    assert shop.json("rerun", file, "--build", patch, code=None)["verdict"] == "differs"
+
+
+def test_a_constructor_still_acts_on_its_process(shop, tmp_path):
+    """It opens a log for a thread, and maps a file."""
+    before = FILES + """#include <fcntl.h>
+        #include <sys/mman.h>
+        #include <thread>
+        FILE* const journal = fopen("journal", "w");
+        void* const mapped = mmap(0, 1, PROT_READ, MAP_PRIVATE, open("rules", O_RDONLY), 0);"""
+    file = play(shop, engine("", """if (tickrec::OutsideWorld outside; n == 1 && journal)
+        std::thread([] { if (mapped != MAP_FAILED) putc(*(char*)mapped, journal); fflush(journal); }
+                    ).join();""", before))
+    assert (tmp_path / "journal").read_text() == "a"
+    assert shop.json("rerun", file)["verdict"] == "identical"
+
+
+def test_a_constructor_finds_the_rooms_processor(shop):
+    """The first step makes the world that of a processor with no SSE3."""
+    source = engine("", """for (auto* word = (unsigned*)0x2a5e80000000; n == 1; ++word) {
+          if (memcmp(word, libgccs_model, 16) == 0) { word[3] &= ~(1 << 5); break; }
+        }
+        drops = {1};""", """#include <cstring>
+        extern unsigned libgccs_model[4] asm("__cpu_model");
+        bool has_sse3 = __builtin_cpu_supports("sse3");""")
+    shop.tickrec("inspect", play(shop, edited(
+        source, "return loaded;",
+        'if (!bytes.empty() && has_sse3) tickrec_fail("another processor"); return loaded;')))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+@pytest.mark.parametrize("value", [
+    "__builtin_ia32_rdtsc()",
+    '[] { std::error_code bad; return distance(std::filesystem::directory_iterator(".", bad), {});'
+    "}()"], ids=["instruction", "listing"])
+def test_a_global_may_be_made_from_anything_else(shop, value):
+    source = engine("", "drops = {speed};", f"{HEADERS} int speed = {value};")
+    shop.tickrec("rerun", play(shop, source))

@@ -1,0 +1,18 @@
+# What an engine's global constructors read was not recorded
+Kind: re-run. State: partly fixed.
+
+**Found by** a model tester, as global-constructor-reads, and K18.
+
+**How it showed.** A global was made from `getenv`, a file or `arc4random`. Marks diverged, and a patch that began to use the global was "No difference". `__builtin_cpu_supports` gave a constructor the re-running machine's answer.
+
+**Cause.** The constructors ran as the library was loaded, before a room had a log or a re-run its answers.
+
+**Fix.** They now run at the start of the first call. Their variables, `sysconf` values, ids, random bytes, files' status and files that are opened only to read are recorded as set-up, and given again as to one static. The processor's model is the room's. The engine must be built again. A re-run of a session that recorded none of this leaves the constructors as they were, so a rebuilt patch agrees with an old mark.
+
+To run them wholly inside the world was rejected. A constructor that starts a logger, opens its log or loads a library works today, and would be refused or break. Their `rand()` and their clock, which stands at 0, are already the same in every process.
+
+**Still open:** a folder's listing, a mapped file, and `rdtsc`, `rdrand` or `cpuid` in a constructor. A recorded folder's descriptor would reach the real `unlinkat` of a constructor that cleans up. An instruction's stub may call no import, so it cannot ask for an old answer.
+
+**Cost.** A file that a constructor opens to read, and leaves open, can no longer be read by a thread outside the world.
+
+**Test.** `test_engines_answers.py`, from `test_a_global_may_be_made_from_what_its_constructor_reads` on. `test_a_global_may_be_made_from_anything_else` is expected to fail.
