@@ -192,6 +192,7 @@ os::Task<> MarkJob::wait_for_holders_of_step() {
     if (silent < options.copies) co_return;
     co_await os::sleep(session_.loop(), kRecallWait);
   }
+  lost_before_ = resident.front().first;  // To fetch from them would never end.
 }
 
 os::Task<> MarkJob::recall_distant_past() {
@@ -331,6 +332,9 @@ bool MarkJob::has_aftermath() const {
 
 std::vector<Piece> MarkJob::surviving_pieces() const {
   std::vector<Piece> pieces = context_.history.pieces({Piece::BUILD, Piece::BASE, Piece::LOG});
+  std::erase_if(pieces, [&](const Piece& piece) {
+    return piece.kind() == Piece::LOG && Step(piece.steps().last()) < lost_before_;
+  });
   pieces.insert(pieces.end(), recalled_.begin(), recalled_.end());
   if (record_.has_unfinished_piece()) {
     pieces.push_back(record_.unfinished_piece());

@@ -61,6 +61,7 @@ class MarkJob {
   MarkUploads uploads_{context_, record_, attempts_};
   std::optional<shared_memory::Answer> put_off_by_;
   bool has_waited_for_base_ = false;
+  Step lost_before_;  // The log of earlier steps counts only if a recorder lists it.
   os::Time started_;
   os::Time packed_ = started_;             // When the log and the base were there.
   std::optional<Step> late_shortcut_;      // One that the answer did not wait for.

@@ -266,6 +266,14 @@ TEST_F(Streaming, ButNotForOnesThatTurnItsTokenAway) {
   EXPECT_EQ(answers.at(mark).reason, "denied");
 }
 
+TEST_F(Streaming, NorForEverForOnesThatAreCutOff) {
+  start_all(6);
+  play(400s);
+  for (const os::Address& address : current_holders()) universe.wires.isolate(machine_of(address));
+  play(20s);
+  EXPECT_EQ(answer_to(press_at(Step(1000)), 11min).reason, "evicted");
+}
+
 TEST_F(Streaming, TenMinutesCutOffLoseNothing) {
   start_all(8);
   play(50s);
