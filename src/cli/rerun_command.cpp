@@ -175,6 +175,7 @@ struct Rerun {
     if (!server.empty()) return become_server(context, *recording, std::move(trial));
     trial.finish_original = trial.check || hashes || full_hash;
     if (trial.patched) trial.cache = cache_folder(context);
+    trial.confirms = true;
     trial.stage_times = stage_times;
     trial.list_hashes = hashes;
     trial.hash_from_scratch = full_hash;

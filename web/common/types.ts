@@ -176,6 +176,7 @@ export interface Report {
   first_step: number;
   last_step: number;
   outlived_live_room: boolean;
+  confirmed?: boolean;
   untried_steps: [first: number, last: number][];
   text: string;
   build: string;

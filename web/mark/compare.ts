@@ -158,6 +158,7 @@ export function differencePanel(scene: Scene, report: Report): HTMLElement {
     ...(difference?.more_fields ? ["More fields differ than are listed."] : []),
     ...(difference && cut ? [`Cut short in step ${cut.step}: ${cut.reason} ${cut.advice}`] : []),
     ...groundsOf(report),
+    ...(report.confirmed ? ["Confirmed in a room of its own, from step 0."] : []),
     ...report.untried_steps.map(([first, last]) => `Not tried: ${stepsText({ first, last })}.`),
     ...report.started_afresh.map((name) => `Started afresh: ${name}`),
     ...report.carried_over.map((note) => `Carried over: ${note}`),
@@ -184,7 +185,7 @@ export function differencePanel(scene: Scene, report: Report): HTMLElement {
     ...explanation(report),
     rows.length > 0 && table(["Field", "Original", "Patched"], rows),
     ...notes.map((note) => h("p", "hint", note)),
-    report.question === "window" && report.method && earlierSteps(scene),
+    report.question === "window" && report.method && !report.confirmed && earlierSteps(scene),
   );
   return panel("difference", heading, body);
 }

@@ -123,6 +123,7 @@ TrialResult carry_out(const TrialRequest& request, Bytes patched, const Cluster&
     times.end("other_plays");
   } else {
     trial.stage_times = times;
+    trial.confirms = !trial.prove;
     const Report report = run_trial(*recording, trial);
     const Summary summary = summarize(report);
     result.set_json(to_line(summary.json));

@@ -20,7 +20,8 @@ std::string failure_of(const Json& check) {
 
 // Rule 21. What follows `summary`, if the report rests on the recorded world alone.
 std::string limit_of(const Json& report, std::string_view summary) {
-  if (report.at("question") != "window" || report.at("method") == name_of(Method::kFromStep0))
+  if (report.at("question") != "window" || report.value("confirmed", false) ||
+      report.at("method") == name_of(Method::kFromStep0))
     return "";
   return fmt::format("{} It was tried only from the recorded world of step {}.",
                      summary.ends_with('.') ? "" : ".", report.at("first_step").get<uint64_t>());
@@ -29,7 +30,9 @@ std::string limit_of(const Json& report, std::string_view summary) {
 }  // namespace
 
 Json full_report(Recording& recording, const Trial& trial) {
-  Report report = run_trial(recording, trial);
+  Trial asked = trial;
+  asked.confirms = trial.prove;
+  Report report = run_trial(recording, asked);
   if (!trial.check && !report.original.stop) report.proof.reset();
   Json json = to_json(report);
   json["text"] = to_text(report);

@@ -133,6 +133,13 @@ PatchRun run_patch(Recording& recording, const Trial& trial, StageTimes& stage_t
   return {plain.verdict() == Verdict::kDiverged ? std::move(plain) : std::move(run.report)};
 }
 
+PatchRun run_from(const Occasion& occasion, PatchedStart start) {
+  Report report = play(occasion, start);
+  PatchRun run{std::move(report), std::move(start)};
+  describe_start(occasion, run);
+  return run;
+}
+
 PatchRun start_to_show(Recording& recording, Trial trial) {
   trial.shown = true;
   Occasion occasion(recording, trial);

@@ -16,6 +16,9 @@ struct PatchRun {
 // the report's steps. Throws PastLiveRoomsDeath.
 PatchRun run_patch(Recording& recording, const Trial& trial, StageTimes& stage_times);
 
+// The same from a given start, which is known to be safe.
+PatchRun run_from(const Occasion& occasion, PatchedStart start);
+
 // Only finds the start, for a patched world that is to be looked at. The report has a doubt if
 // there is none, and no verdict otherwise. Throws as a Replay does.
 PatchRun start_to_show(Recording& recording, Trial trial);

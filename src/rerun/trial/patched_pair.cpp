@@ -190,7 +190,7 @@ class PatchedPair {
 
   // A check may keep parts of the world from step to step, so it has one view of either process's.
   void show_as_original(Replay& replay) {
-    if (!original_.check) return;
+    if (!original_.check || replay.step() < trial_.first_checked) return;
     originals_world_ = replay.player().world().view();
     Sight sight = replay.sight();
     sight.world = types::WorldView::following(*start_.original.program, originals_world_);

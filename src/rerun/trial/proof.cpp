@@ -3,6 +3,7 @@
 #include "game/server/config.hpp"
 #include "rerun/trial/alternate_runs.hpp"
 #include "rerun/trial/cause.hpp"
+#include "rerun/trial/confirmation.hpp"
 #include "rerun/trial/marked_failure.hpp"
 #include "rerun/trial/server_inputs.hpp"
 
@@ -332,6 +333,12 @@ Attempt attempt(Recording& recording, const Trial& trial, StageTimes& stage_time
     if (tried.verdict() == kProved) prove_marked_failure(recording, trial, tried, stage_times);
     return tried;
   }
+  if (report.proof->verdict == kNotReproduced) {  // A batch then goes by the comparison.
+    const Proof proof = *std::exchange(report.proof, std::nullopt);
+    Attempt compared{{confirm(recording, trial, std::move(run), stage_times)}};
+    compared.report.proof = proof;
+    return compared;
+  }
   const bool patch_failed = report.patched && report.patched->first_failure();
   return {std::move(run), patch_failed};
 }
@@ -375,7 +382,10 @@ Report run_proof(Recording& recording, const Trial& trial, StageTimes& stage_tim
   Attempt first = attempt(recording, trial, stage_times);
   if (trial.first_step_is_chosen || !may_have_started_too_late(first)) return first.report;
   Trial longer = trial;
-  longer.steps.first = earliest_start(recording, trial.steps);
+  // Rule 21: a crash may come only of the recorded world, however long ago that was made.
+  const bool needs_own_past =
+      first.verdict() == kCrashed && recording.reaches({Step(0), trial.steps.last});
+  longer.steps.first = needs_own_past ? Step(0) : earliest_start(recording, trial.steps);
   longer.on_window = nullptr;
   longer.player = trial.player.silent();
   if (longer.steps.first >= trial.steps.first) return first.report;

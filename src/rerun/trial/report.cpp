@@ -182,6 +182,7 @@ std::string patch_lines(const Report& report) {
   if (report.cut_short)
     text += fmt::format("Cut short: {} {}\n", cut_short_text(report), report.cut_short->why.advice);
   text += method_line(report);
+  if (report.is_confirmed) text += "Confirmed in a room of its own, from step 0.\n";
   return text + untried_line(report) + start_lines(report);
 }
 
@@ -316,6 +317,7 @@ Json to_json(const Report& report) {
       {"patched", report.patched ? to_json(*report.patched) : Json()},
       {"first_difference", to_json(report.first_difference)},
       {"question", report.steps.first == Step(0) ? "session" : "window"},
+      {"confirmed", report.is_confirmed},
       {"method", report.method ? Json(name_of(*report.method)) : Json()},
       {"evidence", evidence_of(report)},
       {"obstacles", to_json(report.obstacles)},

@@ -69,8 +69,9 @@ struct Report {
   std::vector<std::string> notes;           // On what the method did.
   std::vector<std::string> started_afresh;  // New state, whose past the user chose to do without.
   std::optional<StepRange> untried;         // Earlier steps, of which the verdict says nothing.
-  std::optional<StepRange> unplayed;        // The same of later ones, long after a difference.
-  std::optional<Doubt> doubt;  // It makes the verdict inconclusive, whatever the builds did.
+  bool is_confirmed = false;          // The patch did the same in a room of its own, from step 0.
+  std::optional<StepRange> unplayed;  // The same of later ones, long after a difference.
+  std::optional<Doubt> doubt;         // It makes the verdict inconclusive, whatever the builds did.
   std::optional<Step> first_byte_difference;
   std::optional<Step> first_other_messages;         // Than the live room sent.
   std::optional<DoubtfulStep> possible_difference;  // Before any that is certain.

@@ -25,7 +25,7 @@ void Runner::advance() {
 }
 
 void Runner::look() {
-  if (check) check->look_at(replay->sight());
+  if (check && replay->step() >= trial.first_checked) check->look_at(replay->sight());
 }
 
 Side Runner::side() const { return {stop, check ? std::optional(check->result()) : std::nullopt}; }

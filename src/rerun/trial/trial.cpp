@@ -1,6 +1,7 @@
 #include "rerun/trial/trial.hpp"
 
 #include "base/cut_readings.hpp"
+#include "rerun/trial/confirmation.hpp"
 #include "rerun/trial/divergence.hpp"
 #include "rerun/trial/patch_run.hpp"
 #include "rerun/trial/plain_run.hpp"
@@ -68,8 +69,8 @@ bool may_have_gone_on(const Recording& recording, const PastLiveRoomsDeath& past
 Report run_steps(Recording& recording, const Trial& trial, StageTimes& stage_times) {
   try {
     if (!trial.patched) return run_plain(recording, trial, stage_times);
-    return trial.prove ? run_proof(recording, trial, stage_times)
-                       : run_patch(recording, trial, stage_times).report;
+    if (trial.prove) return run_proof(recording, trial, stage_times);
+    return confirm(recording, trial, run_patch(recording, trial, stage_times), stage_times);
   } catch (const PastLiveRoomsDeath& past) {
     if (trial.steps.count() == 1) throw;
     Trial finished = trial;

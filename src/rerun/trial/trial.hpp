@@ -35,6 +35,7 @@ struct Trial {
   StepRange steps;
   std::optional<Bytes> patched;  // A library to compare with the original.
   std::optional<CheckSource> check;
+  Step first_checked;                      // With a patch, the check sees no step before it.
   std::vector<std::string> ignored_paths;  // Left out when values are compared.
   bool prove = false;                      // Judges whether the patch fixes the bug.
   bool first_step_is_chosen = false;       // By the user, so that a proof keeps to it.
@@ -42,6 +43,7 @@ struct Trial {
   bool stop_at_failed_check = false;
   bool finish_original = true;       // If not, it ends at the first difference.
   bool may_play_from_step_0 = true;  // If the patch cannot use the recorded world.
+  bool confirms = false;             // What rests on a take-over alone: see confirmation.hpp.
   bool shown = false;              // Someone will look at the patched world, and wants no verdict.
   bool has_passed_window = false;  // So the patch's set-up has been tried already.
   bool list_hashes = false;

@@ -13,8 +13,8 @@ std::string_view name_of(Verdict verdict) {
 std::string_view name_of(Doubt::Kind kind) {
   constexpr std::string_view kNames[] = {"unhashed",          "cannot_start", "unrecorded",
                                          "unexplained_bytes", "setting",      "processor_reading",
-                                         "decoder",           "exit"};
-  static_assert(std::size(kNames) == static_cast<size_t>(Doubt::Kind::kExit) + 1);
+                                         "decoder",           "exit",         "unconfirmed"};
+  static_assert(std::size(kNames) == static_cast<size_t>(Doubt::Kind::kUnconfirmed) + 1);
   return kNames[static_cast<int>(kind)];
 }
 

@@ -35,6 +35,7 @@ struct Doubt {
     kProcessorReading,  // The result depends on what rdtsc or its kin give.
     kDecoder,           // A server decodes other inputs than those that a re-run gives it.
     kExit,              // A server ends with code 0, where the original does not.
+    kUnconfirmed,       // The play in the patch's own room could not be finished.
   };
 
   Kind kind;

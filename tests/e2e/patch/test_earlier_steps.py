@@ -1,7 +1,7 @@
 """The window and the session are two questions, and each answer names its own (rule 21)."""
 import pytest
 
-from harness import DIFFERS
+from harness import CHECK_FAILED, DIFFERS
 from workshop import Workshop, edited, world
 
 BOSS = world("int hp = 0, steps = 0; /* more */", "++steps; if (n == 200) hp = 500;",
@@ -19,18 +19,54 @@ def session(shop):
     return shop.play(shop.build(BOSS), LAST)
 
 
-def test_the_default_is_the_window_and_says_so(shop, session):
+def test_by_default_a_change_before_the_window_is_found(shop, session):
     case = [session, "--build", shop.build(edited(BOSS, "500", "900"))]
-    report = shop.json("rerun", *case)
+    done = shop.tickrec("rerun", *case, code=DIFFERS)
+    assert done.stderr.startswith("No difference in state or messages, in steps 36700 to 37000. ")
+    assert done.stdout.startswith("Differs: the patch first changes step 200, of steps 0 to 37000.")
+    assert shop.json("batch", *case, code=DIFFERS)["failed"] == 1
+
+
+def test_whoever_asks_for_the_window_alone_is_told_so(shop, session):
+    case = [session, "--build", shop.build(edited(BOSS, "500", "900"))]
+    report = shop.json("rerun", *case, "--from", 36700)
     assert [report[key] for key in ("verdict", "question", "method", "evidence", "untried_steps")
             ] == ["identical", "window", "graft", ["hashes", "messages"], [[1, 36700]]]
-    assert shop.tickrec("rerun", *case).stdout == (
+    assert shop.tickrec("rerun", *case, "--from", 36700).stdout == (
         "No difference in state or messages, in steps 36700 to 37000.\n"
         "Tried by a graft, from the recorded world of step 36700, against the live room's hashes "
         "and messages.\n"
         "The patch did not play steps 1 to 36700. With --from 0 it plays them too.\n")
-    assert shop.json("batch", *case)["passed"] == 1
+    quick, = shop.json("batch", *case, "--quick")["cases"]
+    assert quick["summary"].endswith("only from the recorded world of step 36700.")
+    assert not report["confirmed"] and not quick["report"]["confirmed"]
     assert shop.json("batch", *case, "--from", 0, code=DIFFERS)["failed"] == 1
+
+
+def test_a_harmless_patch_is_confirmed(shop, session):
+    patch = shop.build(edited(BOSS, "++steps;", "steps += n < 99'999 ? 1 : 2;"))
+    report = shop.json("rerun", session, "--build", patch)
+    assert [report[key] for key in ("verdict", "question", "confirmed", "untried_steps")] == [
+        "identical", "window", True, []]
+
+
+def test_a_patch_that_relies_on_its_own_past_is_not_said_to_crash(shop):
+    game = world("int* weapon = nullptr; int blows = 0;", """
+        if (n == 100) { /* spawn */ }
+        if (n == 800 && weapon) blows += *weapon;""")
+    original, patch = shop.build_all(
+        game, edited(game, "/* spawn */", "weapon = new int(1);", " && weapon", ""))
+    report = shop.json("rerun", shop.play(original, 900), "--build", patch, code=DIFFERS)
+    assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 100)
+
+
+def test_a_batch_fails_a_check_that_only_the_patchs_own_room_breaks(shop):
+    original, patch = shop.build_all(
+        BOSS, edited(BOSS, "500", "-1", "++steps;", "steps += 1 + (n == 800);"))
+    case, = shop.json("batch", shop.play(original, 900), "--build", patch,
+                      *shop.check("expect(w.hp > 0)"), code=CHECK_FAILED)["cases"]
+    assert case["report"]["first_difference"]["step"] == 200
+    assert case["summary"].startswith("Step 600")
 
 
 @pytest.mark.parametrize("step", [1, 200, 900, 901, 18_000, 18_001, LAST - 1, LAST])

@@ -1,0 +1,111 @@
+#include "rerun/trial/confirmation.hpp"
+
+#include "base/text.hpp"
+#include "rerun/trial/own_world_methods.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using enum Verdict;
+
+bool has_no_difference(const Report& report) {
+  return report.verdict() == kIdentical || report.verdict() == kEquivalent;
+}
+
+// A graft that is asked to start at step 0 has been shown to open the same room. But of an engine
+// only what it saves was compared, and a crash may be the graft's own.
+bool is_what_was_asked(const Trial& trial, const PatchRun& window) {
+  const Report& report = window.report;
+  return trial.first_step_is_chosen &&
+         (report.steps.first != Step(0) ||
+          !(window.start->original.program->definition().owns_its_memory || report.subject().stop));
+}
+
+bool needs_confirming(Recording& recording, const Trial& trial, const PatchRun& window) {
+  const Report& report = window.report;
+  if (!trial.confirms || !window.start || is_what_was_asked(trial, window) ||
+      report.method == Method::kFromStep0 || window.start->original.library == trial.patched ||
+      (trial.player.afresh && !report.started_afresh.empty()))
+    return false;
+  // A batch passes such a patch, though it differs.
+  const bool passes_check = trial.prove && trial.check && report.verdict() == kDiffers &&
+                            !report.patched->first_failure() && !report.cut_short;
+  return (has_no_difference(report) || report.verdict() == kCrashed || passes_check) &&
+         recording.session().parent_session().empty() &&
+         recording.reaches({Step(0), report.steps.last});
+}
+
+// The grafted library is the patch's code at the recorded addresses, so its worlds can be compared
+// by their hashes. Whether the patch stops is for its own library to show.
+Report play_own_room(Recording& recording, const Trial& whole, const PatchRun& window) {
+  Occasion occasion(recording, whole);
+  PatchedStart own = start_from_step_0(occasion).value();
+  const PatchedStart& taken = window.start.value();
+  if (taken.method == Method::kGraft && !taken.has_side_memory && !window.report.patched->stop) {
+    PatchedStart grafted = own;
+    grafted.patched.library = taken.patched.library;
+    grafted.patched.program = taken.patched.program;
+    grafted.has_recorded_addresses = grafted.comparing.had_same_bytes = true;
+    Report report = run_from(occasion, std::move(grafted)).report;
+    if (!report.subject().stop) return report;
+  }
+  return run_from(occasion, std::move(own)).report;
+}
+
+bool bears_out(const Report& own, const Report& window) {
+  if (own.doubt || own.cut_short || own.patched->first_failure() != window.patched->first_failure())
+    return false;
+  if (has_no_difference(window)) return has_no_difference(own);
+  return own.verdict() == window.verdict() && own.first_departure() == window.first_departure();
+}
+
+Report unconfirmed(Report window, std::string_view why) {
+  window.doubt = {
+      Doubt::Kind::kUnconfirmed,
+      fmt::format("the result from the recorded world could not be confirmed in the "
+                  "patch's own room: {}.",
+                  why),
+      fmt::format("With --from {} the verdict is on the window alone.", window.steps.first)};
+  return window;
+}
+
+}  // namespace
+
+Report confirm(Recording& recording, const Trial& trial, PatchRun window, StageTimes& stage_times) {
+  Report& report = window.report;
+  if (!needs_confirming(recording, trial, window)) return std::move(report);
+  if (trial.announce && report.untried) {
+    const std::string text = to_text(report);
+    trial.announce(fmt::format("{} The patch now plays from step 0, to confirm that.",
+                               text.substr(0, text.find('\n'))));
+  }
+  Trial whole = trial;
+  whole.steps = {Step(0), report.steps.last};
+  whole.first_checked = report.steps.first;
+  whole.finish_original = trial.finish_original || report.patched->stop;
+  whole.player = trial.player.silent();
+  Report own;
+  try {
+    own = play_own_room(recording, whole, window);
+  } catch (const Stopped& stopped) {
+    return unconfirmed(std::move(report), "the original " + stopped.stop().how);
+  } catch (const Error& error) {
+    const bool is_retried = dynamic_cast<const Interrupted*>(&error) != nullptr ||
+                            dynamic_cast<const NeedsLongerSteps*>(&error) != nullptr;
+    if (is_retried || (error.cause() != Cause::kUnavailable && error.cause() != Cause::kDamaged))
+      throw;
+    return unconfirmed(std::move(report), printable(error.what()));
+  }
+  stage_times.end("confirm");
+  if (own.verdict() == kDiverged)
+    return unconfirmed(std::move(report), "the original " + own.original.stop->how);
+  if (bears_out(own, report)) {
+    report.is_confirmed = true;
+    report.untried.reset();
+    return std::move(report);
+  }
+  own.from_step_0 = "the recorded world alone cannot show what the patch does.";
+  return own;
+}
+
+}  // namespace tickrec::rerun
