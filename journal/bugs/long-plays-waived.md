@@ -7,7 +7,11 @@ Kind: wrong answers. State: partly fixed.
 
 **Cause.** A play that said nothing counted as passed.
 
-**Fix.** One long play must be tested through two laps. If both builds stop at a repeated event, it is played again without that. The game that drops repeated inputs is open. Asking the original whether it ignores them mended the case, but made a true fix in the suite `inconclusive`, and was taken out.
+**Fix.** One long play must be tested through two laps. If both builds stop at a repeated event, it is played again without that. If the game ignores a second lap of inputs, `input_stamps.cpp` renews the numbers in them that only ever went up, so that the laps are truly played.
+
+**What failed.** Being `inconclusive` whenever the game ignores repeats mended the case, but refused true fixes too.
+
+**What stays.** A stamp that is a varint, is packed in bits or is encrypted is not found.
 
 **Cost.** Fewer proofs.
 

@@ -37,6 +37,11 @@ constexpr uint64_t kLongestReplaySeconds = 20 * 60;
 // memory.
 constexpr uint64_t kLongestSessionSeconds = 2 * 60 * 60;
 
+// A patch that leaves one room in four failing is missed in so many once in 800 times.
+constexpr uint64_t kMostOtherSeeds = 32;
+// Of all those rooms together. Each plays the whole session.
+constexpr uint64_t kSecondsOfOtherSeeds = 4 * 60 * 60;
+
 // The recorded inputs with steps after them, the long plays, and the same inputs a little and much
 // later.
 std::vector<PlayTask> last_round() {
@@ -60,11 +65,12 @@ class Rounds {
         pool_(plays) {}
 
   // `from_step_0` is left as it is if the patch fails before that.
-  OtherPlays play(Recording& recording, Ending& from_step_0) && {
+  OtherPlays play(Recording& recording, uint32_t other_seeds, Ending& from_step_0) && {
     while (!found_.failure && is_worth_going_on()) play_round();
     if (may_have_steady_inputs()) play_rounds_with_pauses();
     if (!found_.failure) play_last_round(recording);
     if (!found_.failure && tries_step_0_) from_step_0 = pool_.take({kFromStep0}).ending;
+    if (!found_.failure && !from_step_0.is_failure()) play_other_seeds(other_seeds);
     return std::move(found_);
   }
 
@@ -204,6 +210,16 @@ class Rounds {
     require_laps(std::span(results).subspan(1, kLongPlays));
   }
 
+  void play_other_seeds(uint32_t count) {
+    std::vector<PlayTask> tasks(count, {kOtherSeed});
+    for (uint32_t number = 0; number < count; ++number) tasks[number].number = number;
+    pool_.expect(tasks);
+    for (const PlayTask& task : tasks) {
+      PlayResult result = pool_.take(task);
+      if (result.ending.is_failure()) return note_failure(std::move(result));
+    }
+  }
+
   // Only a long play that was tested after its first lap shows that the bug is not just put off.
   void require_laps(std::span<const PlayResult> long_plays) {
     const auto has_two_laps = [&](const PlayResult& one) {
@@ -245,6 +261,17 @@ bool is_early(Recording& recording, Step step) {
   return step <= Step(kLongestSessionSeconds * recording.session().steps_per_second());
 }
 
+// How many rooms of other seeds are to play as far as the bug, if the new rooms do not.
+uint32_t add_other_seeds(Recording& recording, Plays& plays, bool has_new_rooms) {
+  const PlayTerms& terms = plays.terms();
+  if ((has_new_rooms && terms.failure <= Step(plays.steps_of({kNewRoom}))) ||
+      (plays.trial().first_step_is_chosen && terms.steps.first != Step(0)) ||
+      !is_early(recording, terms.steps.last) || !plays.add_session(recording))
+    return 0;
+  return std::min(kMostOtherSeeds, kSecondsOfOtherSeeds * recording.session().steps_per_second() /
+                                       plays.steps_of({kOtherSeed}));
+}
+
 }  // namespace
 
 bool OtherPlays::are_enough() const { return finished >= kFewestPlays; }
@@ -280,9 +307,10 @@ OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Pa
   const bool tries_step_0 = report.untried && !trial.first_step_is_chosen &&
                             report.started_afresh.empty() &&
                             is_early(recording, report.steps.last) && plays.add_session(recording);
+  const uint32_t other_seeds = add_other_seeds(recording, plays, has_new_rooms);
   Ending ending;
   OtherPlays found = Rounds(plays, search, has_new_rooms, tries_step_0, !new_state.empty())
-                         .play(recording, ending);
+                         .play(recording, other_seeds, ending);
   if (!found.failure && found.bug_recurs() && !new_state.empty() && failure > terms.start) {
     PlayResult result = plays.try_with_counters_run_out(new_state);
     if (result.ending.is_failure())

@@ -46,10 +46,10 @@ struct OtherPlays {
 };
 
 enum class Search : uint8_t {
-  kForFailures,       // Of the patch. Only it plays, and only in the recorded room.
-  kForRecurrenceToo,  // In other rooms too. The original plays until the bug is seen to recur.
+  kForFailures,       // Of the patch. Only it plays the nudged inputs.
+  kForRecurrenceToo,  // In new rooms too. The original plays until the bug is seen to recur.
   kForEscapesToo,     // For a patch that nothing else speaks for.
-  kForEscapesNearby,  // The same, but only in the recorded room, which has another bug earlier.
+  kForEscapesNearby,  // The same, but in no new room, since there is another bug earlier.
 };
 
 // Whether the session is kept from its start to `last`, and that is short enough to play unasked.

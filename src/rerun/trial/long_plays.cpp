@@ -54,7 +54,8 @@ PlayResult Plays::try_laps(Contenders& lane, Play play) const {
 }
 
 Play Plays::long_play(size_t number, const Meanings& meanings) const {
-  return {nudge_in_laps(window_.records, earlier_joins_, kLaps * window_.steps, number, meanings),
+  return {stamps_.renewed(nudge_in_laps(window_.records, earlier_joins_, kLaps * window_.steps,
+                                        number, meanings)),
           meanings.repeated_kinds.empty()
               ? "when play goes on for longer"
               : "when play goes on for longer and repeats the actions that set the bug off, even "
@@ -86,17 +87,37 @@ bool Plays::learn_own_stays(Recording& recording) {
   return !own_stays_.join_kinds.empty() || !own_stays_.leave_kinds.empty();
 }
 
+void Plays::learn_laps(Contenders& lane) {
+  const std::scoped_lock lock(learning_);
+  if (knows_laps_) return;
+  InputStamps stamps(window_.records);
+  if (!stamps.empty() && ignores_repeated_inputs(lane.patched)) stamps_ = std::move(stamps);
+  learn_triggers(lane);
+  knows_laps_ = true;
+}
+
+// It does if a second lap of them leaves the world that no inputs leave, or never gets to the
+// check.
+bool Plays::ignores_repeated_inputs(Contender patched) const {
+  patched.watch = [](const types::WorldView&) {};
+  Play play{delay(window_.records, 2 * window_.records.size(), 0)};
+  const Ending again = run(patched, play);
+  for (StepRecord& record : play.records | std::views::drop(window_.records.size()))
+    record.actions.clear();
+  const Ending idle = run(patched, play);
+  return again.kind == kFinished && idle.kind == kFinished &&
+         (again.hash == idle.hash ||
+          (again.last_tested == idle.last_tested && idle.last_tested <= past_the_bug_));
+}
+
 // The game's own kinds that set the bug off: those of the failing step, and what looks like an
 // earlier leave, if the bug does not come without it.
 void Plays::learn_triggers(Contenders& lane) {
-  const std::scoped_lock lock(learning_);
-  if (knows_triggers_) return;
   trigger_kinds_.clear();  // An earlier attempt may have been ended half way.
   doubtful_kinds_.clear();
   const size_t index = terms_.failure - window_.records.front().step;
   if (index < window_.records.size()) trigger_kinds_ = own_kinds_in(window_.records[index]);
-  knows_triggers_ = index == 0;
-  if (knows_triggers_) return;
+  if (index == 0) return;
   std::set<uint16_t> others;
   for (const uint16_t kind : guessed_leave_kinds(window_.records)) {
     if (!trigger_kinds_.contains(kind)) try_without(lane, {kind});
@@ -104,7 +125,6 @@ void Plays::learn_triggers(Contenders& lane) {
   }
   if (others.size() > 1) try_without(lane, others);  // Any one of several may be enough.
   for (const uint16_t kind : trigger_kinds_) doubtful_kinds_.erase(kind);
-  knows_triggers_ = true;
 }
 
 // A leave may only have moved the dice. A failure in another step is taken for the same bug if

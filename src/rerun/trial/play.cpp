@@ -69,6 +69,7 @@ Ending play_steps(Replay& replay, const Contender& build, const Play& play, Chec
         ++ending.steps_passed;
       if (!replay.at_end() && !replay.exit()) continue;
       ending.exit = replay.exit();
+      if (build.watch) ending.hash = StateHash{replay.answer().hash()};
       return ending;
     }
   } catch (const Unrecorded& unrecorded) {

@@ -106,6 +106,7 @@ uint64_t Plays::steps_of(const PlayTask& task) const {
   using enum PlayTask::Kind;
   const uint64_t second = session_.steps_per_second(), session = terms_.steps.last.number();
   if (task.kind == kFromStep0) return session;
+  if (task.kind == kOtherSeed) return session + kTailSeconds * second;
   if (task.kind == kNewRoom) return std::min(session, kNewRoomSeconds * second);
   if (task.kind == kShort) return terms_.failure - terms_.near_start + kShortSeconds * second;
   return (task.is_long() ? kLaps : 1) * window_.steps;
@@ -121,6 +122,8 @@ PlayResult Plays::play(Contenders& lane, const PlayTask& task) {
       return try_short(lane, task);
     case kNewRoom:
       return try_nudged(lane, task, new_room_);
+    case kOtherSeed:
+      return try_other_seed(lane, task.number);
     case kDelayed:
       return try_patch(
           lane,
@@ -128,12 +131,12 @@ PlayResult Plays::play(Contenders& lane, const PlayTask& task) {
            task.number == 0 ? "when play goes on after them" : "when they all come a moment later"},
           Excuse::kStopInThatStep);
     case kLong:
-      learn_triggers(lane);
+      learn_laps(lane);
       return try_long_play(lane, task.number, {});
     case kFarAhead:
       return try_far_ahead(lane);
     case kRepeatedTrigger:
-      learn_triggers(lane);
+      learn_laps(lane);
       return try_repeating_the_trigger(lane, task.number);
     case kFromStep0:
       break;
@@ -166,6 +169,21 @@ PlayResult Plays::try_nudged(Contenders& lane, const PlayTask& task, const Scrip
   if (task.kind == PlayTask::Kind::kPaused) play.records = with_pauses(play.records, task.number);
   if (task.is_originals) return result_of(run(lane.original, play));
   return try_patch(lane, play, Excuse::kStopByThen);
+}
+
+// Dice that no input moves differ only in such a room, and a patch that merely rolls them once more
+// fails there where the original does not. Nothing else counts, since another room may have other
+// bugs, or lack what the check reads.
+PlayResult Plays::try_other_seed(Contenders& lane, uint32_t number) const {
+  Play play{nudge(to_vary(session_, whole_session_.records), steps_of({PlayTask::Kind::kOtherSeed}),
+                  number),
+            "in a room with another seed", session_.seed() + 1 + number, terms_.steps.first};
+  Ending ending = run(lane.patched, play);
+  if (!shows_the_bug(ending)) return {};
+  const Ending theirs = run(lane.original, play);
+  if (theirs.step < ending.step || (theirs.step == ending.step && theirs.kind != kFinished))
+    return {};
+  return {std::move(play), std::move(ending)};
 }
 
 // They share the recorded steps up to their start, which each build plays only once.

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <set>
 
+#include "rerun/trial/input_stamps.hpp"
 #include "rerun/trial/input_variations.hpp"
 #include "rerun/trial/patch_method.hpp"
 #include "rerun/trial/play.hpp"
@@ -31,11 +32,12 @@ struct PlayTask {
     kRepeatedTrigger,
     kFromStep0,  // The recorded session. What the patch does before the window may undo its fix.
     kPaused,     // As kNudged, with steps in which nobody acts.
+    kOtherSeed,  // The whole session, nudged, with another seed.
   };
 
   Kind kind;
   uint32_t number = 0;
-  bool is_originals = false;  // Only the first three kinds and the last may be.
+  bool is_originals = false;  // Only the first three kinds and kPaused may be.
 
   bool is_long() const {
     return kind == Kind::kLong || kind == Kind::kRepeatedTrigger || kind == Kind::kFromStep0;
@@ -62,7 +64,7 @@ class Plays {
   Plays(Recording& recording, const Trial& trial, const PatchedStart& start,
         const PlayerOptions& patch_player, const PlayTerms& terms);
 
-  // Before any task of kNewRoom, and of kFromStep0. False if those steps are not
+  // Before any task of kNewRoom, and of kFromStep0 or kOtherSeed. False if those steps are not
   // kept.
   bool add_other_rooms(Recording& recording);
   bool add_session(Recording& recording);
@@ -110,6 +112,7 @@ class Plays {
 
   PlayResult try_nudged(Contenders& lane, const PlayTask& task, const Script& script) const;
   PlayResult try_short(Contenders& lane, const PlayTask& task);
+  PlayResult try_other_seed(Contenders& lane, uint32_t number) const;
   PlayResult try_patch(Contenders& lane, const Play& play, Excuse excuse) const;
   Ending judge_exit(Contenders& lane, const Play& play, Ending ending, Excuse excuse) const;
   Ending play_from_step_0(Contender& patched) const;
@@ -126,6 +129,8 @@ class Plays {
 
   // These are in long_plays.cpp.
   Play long_play(size_t number, const Meanings& meanings = {}) const;
+  void learn_laps(Contenders& lane);
+  bool ignores_repeated_inputs(Contender patched) const;
   void learn_triggers(Contenders& lane);
   void try_without(Contenders& lane, const std::set<uint16_t>& leave_kinds);
   PlayResult try_laps(Contenders& lane, Play play) const;
@@ -156,7 +161,8 @@ class Plays {
   // The first play that needs each of these makes it.
   std::mutex nearing_, learning_;
   std::optional<Contenders> near_builds_;
-  bool knows_triggers_ = false;
+  bool knows_laps_ = false;
+  InputStamps stamps_;  // Empty unless the game needs new ones.
   std::set<uint16_t> trigger_kinds_;
   std::set<uint16_t> doubtful_kinds_;  // Without which the bug comes in another step.
 };

@@ -102,9 +102,9 @@ Bytes play_share(Recording& recording, Trial trial, BytesView request) {
   for (int place = 0; place < asked.tasks_size(); ++place) {
     const PlayRequest::Task& one = asked.tasks(place);
     const PlayTask task{static_cast<PlayTask::Kind>(one.kind()), one.number(), one.is_originals()};
-    if (one.kind() > static_cast<uint32_t>(kPaused) ||
+    if (one.kind() > static_cast<uint32_t>(kOtherSeed) ||
         (task.kind == kNewRoom && !plays.add_other_rooms(recording)) ||
-        (task.kind == kFromStep0 && !plays.add_session(recording)))
+        ((task.kind == kFromStep0 || task.kind == kOtherSeed) && !plays.add_session(recording)))
       continue;
     const Ending ending = plays.play(lane, task).ending;
     PlayReply::Played& played = *reply.add_plays();

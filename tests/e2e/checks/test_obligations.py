@@ -36,7 +36,6 @@ def test_a_patch_that_mends_only_an_earlier_failure_is_not_proved(shop, flags, v
                        *shop.check(NO_HARM), *flags) == [verdict, "proved"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 @pytest.mark.parametrize("step", [100, 3000])
 def test_another_roll_of_dice_that_no_input_moves_is_not_proved(shop, step):
     game = edited(world("int harm = 0; uint64_t first, dice;", f"""
@@ -75,14 +74,15 @@ def test_long_plays_in_which_both_builds_crash_at_once_prove_nothing(shop):
     assert proof["verdict"] == "inconclusive" and "too soon" in proof["reason"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_nor_do_those_whose_repeated_inputs_the_game_drops(shop):
+@pytest.mark.parametrize("check", [EACH_SHOT, NO_HARM])
+def test_long_plays_renew_the_stamps_by_which_a_game_drops_repeated_inputs(shop, check):
     game = edited(POOL, "/* stamp */", """
         const int stamp = std::stoi(std::string(tickrec::data_of(action)));
         if (stamp <= newest) continue;
         newest = stamp;""")
-    proof, = proofs_of(shop, game, [LARGER_POOL], 250, SHOTS, *shop.check(EACH_SHOT))
-    assert proof["verdict"] == "inconclusive"
+    larger, fix = proofs_of(shop, game, [LARGER_POOL, NO_LEAK], 250, SHOTS, *shop.check(check))
+    assert larger["verdict"] == "inconclusive" and "for longer" in larger["reason"]
+    assert fix["verdict"] == "proved"
 
 
 SPOILT = world("int harm = 0, weapon = 1;", """
