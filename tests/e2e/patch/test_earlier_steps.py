@@ -101,7 +101,9 @@ def test_an_early_crash_is_found(shop, session):
 def test_one_step_is_played_from_the_one_before(shop, session):
     rerun = ["rerun", session, "--build", shop.build(edited(BOSS, "500", "900"))]
     assert shop.json(*rerun, "--step", 200, code=DIFFERS)["first_step"] == 199
-    assert shop.json(*rerun, "--step", 201)["untried_steps"] == [[1, 200]]
+    assert shop.json(*rerun, "--step", 199)["first_step"] == 198
+    assert shop.json(*rerun, "--step", 201, code=DIFFERS)["first_difference"]["step"] == 200
+    assert shop.json(*rerun, "--from", 201, "--to", 201)["untried_steps"] == [[1, 200]]
 
 
 def test_a_slow_step_before_the_window_hides_no_hang(shop):

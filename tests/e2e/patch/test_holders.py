@@ -143,6 +143,9 @@ def test_a_patch_that_needs_its_own_past_gets_it_from_step_0(shop, otherwise, ve
             f"if (n == {early}) hits.reserve(64);"
             f"if (n > {early} && hits.capacity() < 64) {otherwise}", steps=steps, flags=flags)
     report = rerun()
+    assert (report["verdict"], report["question"]) == (
+        "differs", "session" if verdict == "crashed" else "window")
+    report = rerun("--from", steps - 50)
     assert (report["verdict"], report["question"], report["untried_steps"]) == (
         verdict, "window", [[1, steps - 50]])
     report = rerun("--from", 0)

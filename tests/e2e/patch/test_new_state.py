@@ -87,7 +87,9 @@ def test_a_fix_that_the_patch_undoes_before_the_window_is_not_proved(desk, young
 @pytest.mark.parametrize("world_bytes", ["3000000", "20000000"])
 def test_a_large_world_shows_an_early_change_from_step_0(desk, world_bytes):
     case = [desk.record(world_bytes, miller("original"), steps=3000).file, "--build"]
-    assert desk.json("rerun", *case, miller("early_change"))["untried_steps"] == [[1, 2900]]
-    report = desk.json("rerun", *case, miller("early_change"), "--from", 0, code=DIFFERS)
-    assert (report["first_difference"]["step"], report["untried_steps"]) == (2500, [])
+    early = ["rerun", *case, miller("early_change")]
+    assert desk.json(*early, "--from", 2900)["untried_steps"] == [[1, 2900]]
+    for flags in [], ["--from", 0]:
+        report = desk.json(*early, *flags, code=DIFFERS)
+        assert (report["first_difference"]["step"], report["untried_steps"]) == (2500, [])
     assert desk.json("rerun", *case, miller("new_constant"), "--from", 0)["untried_steps"] == []

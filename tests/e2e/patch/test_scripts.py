@@ -516,7 +516,7 @@ def test_an_order_that_goes_by_addresses_outlives_a_swap(shop):
     script = RULES % ("", """local set = {} for i = 1, 9 do set[{ id = i }] = true end
         state.x = next(set).id --[[more]]""")
     report = try_edit(shop, script, "--[[more]]", "if n < 0 then error('a new text') end",
-                      steps=900)
+                      steps=900, flags=["--from", 600])
     assert outcome_of(report) == ("script_swap", "equivalent")
 
 

@@ -242,8 +242,11 @@ def test_patches_that_leave_a_cache_alone_are_answered_for_the_window(shop, cach
         edited(game, "9999", str(LATE)))
     rerun = "rerun", shop.play(original, LATE, lead=50), "--build"
     for patch, verdict in (harmless, "identical"), (earlier, "identical"), (fix, "differs"):
-        report = shop.json(*rerun, patch, code=None)
+        window_alone = ["--from", LATE - 50] if patch == earlier else []
+        report = shop.json(*rerun, patch, *window_alone, code=None)
         assert (report["verdict"], report["method"]) == (verdict, "graft"), report
+    report = shop.json(*rerun, earlier, code=None)
+    assert (report["first_difference"]["step"], report["obstacles"]) == (15, [])
 
 
 LAST_ANSWER = world("long sum = 0;", f"""

@@ -44,9 +44,10 @@ def test_what_ran_before_the_window_is_run_again(desk, early, late, variant, ste
 
 def test_a_first_step_is_no_set_up(desk, late):
     rerun = ["rerun", late, "--build", gambler("new_first_step")]
-    assert desk.json(*rerun)["untried_steps"] == [[1, 36100]]
-    difference = desk.json(*rerun, "--from", 0, code=DIFFERS)["first_difference"]
-    assert (difference["step"], difference["fields"][0]["path"]) == (1, "tables")
+    assert desk.json(*rerun, "--from", 36100)["untried_steps"] == [[1, 36100]]
+    for flags in [], ["--from", 0]:
+        difference = desk.json(*rerun, *flags, code=DIFFERS)["first_difference"]
+        assert (difference["step"], difference["fields"][0]["path"]) == (1, "tables")
 
 
 def test_a_value_can_be_ignored(desk, early):
