@@ -1,7 +1,7 @@
 # Open finds in the fixes of 0.3.0
 Kind: lost data. State: open.
 
-**Found by** model testers who were given the fixes to break. Each passed with its trigger left out, but for the last. No fix has been tried. Finds 2 and 3 have tests in `tests/e2e/cluster/test_open_finds.py`, and present-zero-refused in `tests/e2e/patch/test_open_wrong_answers.py`.
+**Found by** model testers who were given the fixes to break. Each passed with its trigger left out, but for the last. No fix has been tried. Finds 2 and 3 have tests in `tests/e2e/cluster/test_open_finds.py`.
 
 1. **bin-blocks-repair.** Worse than 0.2.0. With shares 47% full and `mark_share` 0.8, one of five recorders died, and 17 of 39 live marks stayed short. Repair may not purge the bin, and every bin is as full.
 2. **lost-zone-refuses-verdicts.** Worse than 0.2.0. With no quorum, three silent recorders count as a gap in a mark's window, whatever their zones.

@@ -172,7 +172,8 @@ std::string Views::answer(const Query& query, const Bench& bench) {
 
   // Marks of one session share a play only if the patch takes over at the same step.
   const bool starts_as_usual = trial.patched && !trial.first_step_is_chosen;
-  const Step patch_start = starts_as_usual ? recording().window().first : trial.steps.first;
+  Step patch_start = starts_as_usual ? recording().window().first : trial.steps.first;
+  if (starts_as_usual && number(query, "early").value_or(0) != 0) patch_start = Step(0);
   Recent<Played>& recent = trial.steps.count() == 1 ? single_steps_ : timelines_;
   const auto played = recent.find_or_keep(
       fmt::format("{} {} {} {} {} {} {}", to_hex(mark.mark().session()), patch_start.number(),

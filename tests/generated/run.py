@@ -69,7 +69,8 @@ def try_game(seed, patches, keep=None):
             patch = build(shop, game, edits)
             flags = ["--from", "0"] * (game.random.random() < 0.15)
             report = shop.json("rerun", file, "--build", patch, *flags, code=None)
-            asks_of_window = not flags and report.get("question") == "window"
+            asks_of_window = (not flags and report.get("question") == "window"
+                              and not report["confirmed"])
             truth = oracle.first_difference(edits, FIRST_STEP if asks_of_window else None)
             said = (report.get("first_difference") or {}).get("step")
             case = (f"seed {seed} ({game.compiler} {' '.join(game.options)}), {' '.join(edits)}: "

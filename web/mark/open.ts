@@ -192,11 +192,12 @@ export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
   const playhead = new Playhead(steps, mark.steps_per_second || 30, wanted, signal);
   const options = { mark: mark.id, steps, opening: playhead.step.value, signal };
   const original = new Film(new Rerun(options), playhead.step);
+  const early = !chosen && report?.question === "session" ? 1 : undefined;
   const patched =
     build &&
     report.verdict !== "inconclusive" &&
     new Film(
-      new Rerun({ ...options, build, afresh, whole: chosen ? undefined : 1 }),
+      new Rerun({ ...options, build, afresh, whole: chosen ? undefined : 1, early }),
       playhead.step,
     );
   const lostFrom = steps.first === mark.window.first ? mark.asked.first : steps.first;

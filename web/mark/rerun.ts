@@ -13,6 +13,8 @@ export interface RerunOptions {
   afresh?: 1;
   /** The steps are only those to show: nobody has chosen that the patch takes over there. */
   whole?: 1;
+  /** With that: the verdict is of a play from step 0, and not from the mark's window. */
+  early?: 1;
   /** The step that is wanted first. */
   opening: number;
   signal: AbortSignal;
@@ -70,8 +72,8 @@ export class Rerun {
 
   /** It looks back past these steps, but not past where a patch takes over. */
   blame(step: number, path: string, signal: AbortSignal): Promise<Blame> {
-    const { mark, steps, build, afresh, whole } = this.options;
-    const from = build && !whole ? steps.first : undefined;
+    const { mark, steps, build, afresh, whole, early } = this.options;
+    const from = build && !whole ? steps.first : early && 0;
     return get<Blame>(`marks/${mark}/rerun/blame`, { path, step, from, build, afresh }, signal);
   }
 
@@ -89,8 +91,8 @@ export class Rerun {
   }
 
   private ask<T>(getter: typeof getExact, view: string, params: Params): Promise<T> {
-    const { mark, steps, build, afresh, whole, signal } = this.options;
-    const all = { from: steps.first, to: steps.last, build, afresh, whole, ...params };
+    const { mark, steps, build, afresh, whole, early, signal } = this.options;
+    const all = { from: steps.first, to: steps.last, build, afresh, whole, early, ...params };
     return getter<T>(`marks/${mark}/rerun/${view}`, all, signal);
   }
 }

@@ -8,6 +8,12 @@ def expect_only_the_window(report, sessions_first_step=0):
     assert report["untried_steps"] == [[sessions_first_step + 1, report["first_step"]]]
 
 
+def expect_the_change_unless_asked_for_less(cluster, mark, patch):
+    case = [mark, "--build", patch]
+    assert cluster.json("rerun", *case, code=DIFFERS)["first_difference"]["step"] == 41
+    expect_only_the_window(cluster.json("batch", *case, "--quick")["cases"][0]["report"])
+
+
 def test_an_import_and_another_mark_of_its_session(make_cluster, tmp_path):
     cluster, shop = make_cluster(recorders=3, gateways=1), Workshop(tmp_path)
     game = world("int hits = 0;", "if (n == 41) hits += 1;")
@@ -20,7 +26,7 @@ def test_an_import_and_another_mark_of_its_session(make_cluster, tmp_path):
     other = cluster.json("mark", session, "--step", 36990, "--before", "1s")["id"]
 
     for mark in imported, other:
-        expect_only_the_window(cluster.json("rerun", mark, "--build", patch))
+        expect_the_change_unless_asked_for_less(cluster, mark, patch)
 
 
 def test_a_rooms_own_file(make_cluster, tmp_path):
@@ -29,7 +35,7 @@ def test_a_rooms_own_file(make_cluster, tmp_path):
     original, patch = shop.build_all(game, edited(game, "+= 1", "+= 2"))
     file = shop.play(original, 37000)
     imported = cluster.json("import", file)["mark"]
-    expect_only_the_window(cluster.json("rerun", imported, "--build", patch))
+    expect_the_change_unless_asked_for_less(cluster, imported, patch)
     report = shop.json("rerun", file, "--build", patch, "--from", 0, code=DIFFERS)
     assert report["first_difference"]["step"] == 41
 

@@ -226,10 +226,8 @@ def test_a_fix_of_an_earlier_cause_is_found_from_an_early_mark(cluster, browser)
     step = report["first_difference"]["step"]
     browser.driver.get(f"{sign_in(browser, cluster)}/marks/{mark}")
     browser.find("input[type=file]").send_keys(str(fix))
-    browser.find(".difference")
+    browser.expect(".difference h2", f"First difference: step {step}")
     assert not browser.all(".difference .good")
-    browser.click(".earlier button")
-    browser.expect(".earlier pre", f"first changes step {step},")
     sent = re.search(r"build=\w+", browser.driver.current_url)[0]
     cluster.tickrec("mark", mark, "--before", "30s")
     browser.driver.get(f"{sign_in(browser, cluster)}/marks/{mark}?{sent}&from=0&to=900")

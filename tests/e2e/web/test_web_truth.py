@@ -32,7 +32,12 @@ def open_mark(cluster, browser, mark, query=""):
 def test_a_comparison_has_the_commands_verdict(cluster, browser, tmp_path):
     file = Desk(tmp_path).record("3000000", miller("original"), steps=3000).file
     mark = compare(cluster, browser, file, miller("early_change"))
-    report = cluster.json("rerun", mark, "--build", miller("early_change"))
+    report = cluster.json("rerun", mark, "--build", miller("early_change"), code=DIFFERS)
+    browser.expect(".difference .badge", report["verdict"])
+    browser.expect(".difference .hint", "The patch was played from step 0")
+    sent = wait_until(lambda: re.search(r"build=\w+", browser.driver.current_url), "it is sent")[0]
+    open_mark(cluster, browser, mark, f"?{sent}&from=2900&to=3000")
+    report = cluster.json("rerun", mark, "--build", miller("early_change"), "--from", 2900)
     browser.expect(".difference .badge", report["verdict"])
     browser.expect(".difference .hint", "Grafted onto the recorded world, and judged by hashes")
     whole = cluster.tickrec("rerun", mark, "--build", miller("early_change"), "--from", 0,
@@ -42,7 +47,8 @@ def test_a_comparison_has_the_commands_verdict(cluster, browser, tmp_path):
     assert browser.texts(".difference .badge") == [report["verdict"]]
 
 
-@pytest.mark.parametrize("steps, health", [("&from=0&to=1200", 100), ("", 90)])
+@pytest.mark.parametrize("steps, health", [("&from=0&to=1200", 100), ("", 100),
+                                           ("&from=900&to=1200", 90)])
 def test_a_comparison_shows_the_play_that_its_verdict_is_of(cluster, browser, tmp_path, steps,
                                                             health):
     shop, source = Workshop(tmp_path), world("int health = 100;", "if (n == 50) health -= 10;")
