@@ -9,6 +9,6 @@ Kind: loss. State: fixed.
 
 **Fix.** When a recorder's room falls, its holds keep what they had as their limit, so a press makes up only its own size. Whatever leaves the bin counts against what presses have earned. A recorder reports its bin's excess, and the balancer moves that to shares with room left. The simulation allows an early purge only after a new hold was offered to the recorder that asks.
 
-**Cost.** Two new fields in `Usage`. A disk that cannot take a press at all still purges that press's size at each try.
+**Cost.** Two new fields in `Usage`. A disk that cannot take a press at all still purged that press's size at each try, [until later](refused-presses-purge-the-bin.md).
 
 **Test.** `Bin.APressOnAShrunkenDiskPurgesOnlyAboutItsOwnSize` and `Operations.ARecorderWhoseBudgetIsLoweredHandsItsBinOn`.

@@ -9,6 +9,6 @@ Kind: loss. State: fixed.
 
 **Fix.** Only a hold from its maker earns a purge, of about its own size. `held_at_release_bytes_` is gone. Purging only for a hold that waits was rejected, since the bin would then take the room that F8 needs with no quorum.
 
-**Cost.** A recorder whose bin fills it refuses repairs, which then go to others.
+**Cost.** A recorder whose bin filled it refused repairs, until [it could thin that](bin-blocks-repair.md).
 
 **Test.** `Bin.RepairPurgesNothingAndANewMarkOnlyItsOwnSize` and `Bin.ALoweredBudgetOrAFilledDiskPurgesNothing`.

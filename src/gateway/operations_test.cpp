@@ -462,6 +462,61 @@ TEST_F(Operations, RepairGoesOnWhileTheOnlyGatewayKeepsRestarting) {
   EXPECT_EQ(copies, 3);
 }
 
+// Every recorder is full of released marks, beside six live ones.
+struct FullBins : Operations {
+  FullBins() {
+    sim::Process server(universe, "elsewhere");
+    for (int turn = 0, refused = 0; refused < 6 && turn < 200; ++turn) {
+      protocol::Keep keep = keep_of_new_mark(kMarkBytes);
+      keep.set_repair(true);
+      keep.set_yields(true);
+      const bool is_live = turn < 6;
+      for (int copy = 0; copy < 3; ++copy) {
+        const std::string holder(1, "abcdef"[(turn + copy) % 6]);
+        const auto reply = server.run(protocol::call(server.host(), holder + ":1", keep, 10s));
+        if (reply.answer() != protocol::Keep::Reply::HELD) ++refused;
+      }
+      universe.run_for(1s);
+      const std::string mark = to_hex(keep.hold().mark().id());
+      if (!is_live && release(mark)) undo.add_marks(mark);
+    }
+    universe.run_for(kGrace);
+    EXPECT_LT(usage_of("f").room_for_bin_bytes(), kMarkBytes);
+  }
+  void expect_all_to_come_back() {
+    const auto restored = ask(undo);
+    ASSERT_TRUE(restored);
+    universe.run_for(kGrace);
+    const auto marks = status().marks();
+    const auto count = [&](int state) { return marks.contains(state) ? marks.at(state) : 0; };
+    EXPECT_EQ(count(MarkSummary::HELD) + count(MarkSummary::SHORT), 6 + undo.marks_size());
+  }
+
+  static constexpr size_t kMarkBytes = 500'000;
+  RestoreMarks undo;
+};
+
+TEST_F(FullBins, DoNotKeepLiveMarksShortOfCopies) {
+  running.erase("a");
+  universe.run_for(1min);
+  EXPECT_EQ(status().marks().at(MarkSummary::HELD), 6);
+  expect_all_to_come_back();
+}
+
+TEST_F(FullBins, DoNotHoldUpADrain) {
+  protocol::Drain drain;
+  drain.set_recorder("a:1");
+  drain.set_change(protocol::Drain::START);
+  ASSERT_TRUE(ask(drain));
+  universe.run_for(1min);
+  drain.set_change(protocol::Drain::NONE);
+  ASSERT_TRUE(ask(drain)->safe_to_stop());
+  running.erase("a");
+  universe.run_for(2 * kSilence);
+  EXPECT_EQ(status().marks().at(MarkSummary::HELD), 6);
+  expect_all_to_come_back();
+}
+
 TEST_F(Operations, ARecorderWhoseBudgetIsLoweredHandsItsBinOn) {
   constexpr uint64_t kLowerBytes = 3'000'000;
   std::vector<std::string> marks;
@@ -489,8 +544,7 @@ TEST_F(Operations, StatusSaysThatTheLedgerIsFull) {
   EXPECT_THAT(status().warnings(), Contains(HasSubstr("the ledger is full")));
 }
 
-// The next two are open bugs: see docs/known-issues.md.
-TEST_F(Operations, DISABLED_AMarkThatNoHolderHasTimedIsFoundByItsAge) {
+TEST_F(Operations, AMarkThatNoHolderHasTimedIsFoundByItsAge) {
   for (const char* gateway : {"east", "west"}) running.erase(gateway);
   save_mark({"a", "b", "c"});
   universe.run_for(1min);
@@ -500,15 +554,22 @@ TEST_F(Operations, DISABLED_AMarkThatNoHolderHasTimedIsFoundByItsAge) {
   EXPECT_EQ(older_than(40s) + newer_than(40s), 1);
 }
 
-TEST_F(Operations, DISABLED_AMarkThatLosesEveryCopyWhileNoGatewayRunsIsListedAsLost) {
+TEST_F(Operations, AMarkThatLosesEveryCopyWhileNoGatewayRunsIsListedAsLost) {
   grow_to_nine();
   for (const char* gateway : {"east", "west"}) running.erase(gateway);
-  save_mark({"a", "b", "c"});
+  protocol::Keep keep = keep_of_new_mark();
+  for (const char* holder : {"a", "b", "c"}) ASSERT_TRUE(ask(keep, holder));
+  // As its uplink goes on.
+  keep.set_saved_window(keep.hold().id());
+  keep.mutable_hold()->set_id(user.host().random.id<HoldId>().bytes());
+  keep.mutable_hold()->set_purpose(format::Hold::AFTERMATH);
+  for (const char* holder : {"a", "b", "c"}) ASSERT_TRUE(ask(keep, holder));
   universe.run_for(1min);
   for (const char* holder : {"a", "b", "c"}) wipe(holder);
   for (const char* gateway : {"east", "west"}) start_gateway(gateway);
   universe.run_for(2 * kGrace);
   EXPECT_EQ(ask(SearchMarks())->total(), 1);
+  EXPECT_EQ(status().marks().count(MarkSummary::LOST), 1);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/small_cluster.hpp"
+#include "protocol/directory.hpp"
 
 namespace tickrec::gateway::testing {
 namespace {
@@ -28,6 +29,24 @@ TEST_F(SlowDisks, NoneIsNamedIfAllAreAlike) {
     universe.storage(name).added_to_syncs = 150ms;
   for (int seconds = 0; seconds < 30; ++seconds, universe.run_for(1s))
     EXPECT_THAT(warnings(), IsEmpty());
+}
+
+TEST_F(SlowDisks, OpenNoReleasedMark) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(kSettle);
+  ASSERT_TRUE(release(mark));
+  for (const char* name : {"a", "b", "c", "d", "e", "f"})
+    universe.storage(name).added_to_syncs = 1300ms;
+  for (int turn = 0; turn < 40; ++turn, universe.run_for(500ms)) {
+    protocol::Gateways none(user.host(), {});
+    protocol::Settings settings;
+    settings.recorders = {"d:1", "e:1"};
+    protocol::Directory directory(user.host(), none, settings);
+    const auto request = about<protocol::LocateMark>(mark);
+    const auto located = turn % 2 ? ask(request) : user.run(os::attempt(directory.locate(request)));
+    ASSERT_FALSE(located) << turn;
+    EXPECT_THAT(located.error().what(), HasSubstr("was released"));
+  }
 }
 
 }  // namespace

@@ -26,6 +26,9 @@ constexpr os::Duration kRoomWaitPerByte = 100ns;
 constexpr os::Duration kRoomPoll = 100ms;
 // Time for a new connection.
 constexpr os::Duration kZonesWait = 500ms;
+// Nobody finds a new mark and releases it in less than the first. Its holders answer from memory.
+constexpr os::Duration kTimeToRelease = 500ms;
+constexpr os::Duration kReleaseWait = 250ms;
 // Shares that are emptier than this are never called full.
 constexpr uint64_t kFullPercent = 80;
 // A flooder is told of its own limit, unless the shares are so full that nobody has room.
@@ -66,10 +69,27 @@ class Attempt {
       co_await changed_.wait_until(give_up);
     }
     conclude();
+    if (result_.held() && order_.hold.purpose() == format::Hold::WINDOW) co_await ask_for_release();
     co_return std::move(result_);
   }
 
  private:
+  // A mark is listed from its first copy, and its last holder may not have heard of a release yet.
+  os::Task<> ask_for_release() {
+    if (result_.is_released || host_.loop.now() - kTimeToRelease < first_held_) co_return;
+    tasks_.cancel();
+    Keep again;
+    *again.mutable_hold() = order_.hold;
+    os::Group<os::Address, Keep::Reply> calls(host_.loop);
+    for (const RecorderInfo& holder : result_.holders)
+      calls.add(holder.address(), call(host_, holder.address(), again, kReleaseWait));
+    while (auto finished = co_await calls.next()) {
+      os::Outcome<Keep::Reply>& reply = finished->outcome;
+      if (reply && (reply->binned() || reply->answer() == Keep::Reply::ENDED))
+        result_.is_released = true;
+    }
+  }
+
   void ask_enough() {
     while (result_.asked.size() < kMaxAsked) {
       const Spread covered = candidates_.spread({State::kHeld, State::kAsked});
@@ -141,6 +161,7 @@ class Attempt {
       Keep request;
       *request.mutable_hold() = order_.hold;
       request.set_borrow(order_.borrow);
+      request.set_saved_window(order_.saved_window);
       request.set_up_to_percent(order_.up_to_percent);
       for (const Bytes& object : order_.attached) request.add_objects(object);
       auto delivery = object_sender_.deliver(candidate.info.address(), std::move(request),
@@ -177,10 +198,14 @@ class Attempt {
       candidate.state = State::kHeld;
       lateness_.note_held(host_.loop.now() - candidate.asked_at);
       result_.holders.push_back(candidate.info);
+      first_held_ = std::min(first_held_, host_.loop.now());
+      result_.is_released |= reply.binned();
       result_.build_has_diverged |= reply.build_has_diverged();
       const auto share_bytes = static_cast<double>(std::max<uint64_t>(1, reply.share_bytes()));
       result_.share_used =
           std::max(result_.share_used, static_cast<double>(reply.held_bytes()) / share_bytes);
+    } else if (reply.awaits_purge() && format::is_window(order_.hold.purpose())) {
+      last_error_ = fmt::format("at {}, {}", address, reply.why_full());
     } else if (reply.answer() == Keep::Reply::SHARE_FULL) {
       candidate.state = State::kFull;
       full_held_bytes_ += reply.held_bytes();
@@ -334,6 +359,7 @@ class Attempt {
   HoldOrder order_;
   Candidates candidates_;
   os::Time first_heard_ = os::kNever;  // From any recorder.
+  os::Time first_held_ = os::kNever;
   Lateness lateness_;
   bool searching_ = false;
   bool has_asked_for_zones_ = false;

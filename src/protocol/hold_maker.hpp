@@ -33,6 +33,7 @@ struct HoldOrder {
   std::vector<Bytes> attached;  // Objects that no recorder has yet; they save a round trip.
   bool borrow = false;          // The session's other recorders probably have the objects.
   uint32_t up_to_percent = 0;   // As in Keep.
+  Bytes saved_window;           // As in Keep.
   // Only an awaited hold replaces a recorder for being slower than the others.
   Urgency urgency = Urgency::kAwaited;
   os::Duration timeout = std::chrono::seconds(60);
@@ -60,6 +61,8 @@ struct HoldResult {
   std::vector<os::Address> asked;  // Any of these may have the hold.
   std::set<ObjectId> gone;
   bool build_has_diverged = false;
+  // Of a new mark that is held: someone has released it meanwhile. That can still be undone.
+  bool is_released = false;
   double share_used = 0;  // Of the fullest holder, from 0 to 1.
   // Of kShareFull: the shares would not be called full, but are past `up_to_percent`.
   bool only_past_limit = false;

@@ -10,6 +10,7 @@
 #include "format/window.hpp"
 #include "os/scope.hpp"
 #include "protocol/fetcher.hpp"
+#include "protocol/spread.hpp"
 
 namespace tickrec::protocol {
 namespace {
@@ -31,7 +32,7 @@ constexpr os::Duration kCrowdedTime = 1s;
 constexpr os::Duration kLedgerTime = 3s;
 // Slow disks also make the keepers lose their leader again and again. So it is asked anew, for
 // longer, about a mark that seems to be in the bin.
-constexpr os::Duration kLedgerTimeIfBinned = 5s;
+constexpr std::chrono::milliseconds kLedgerTimeIfBinned = 5s;
 constexpr os::Duration kPauseBeforeAskingAgain = 100ms;
 // A gateway is in touch with the leader already, and must answer before a peer gives it up.
 constexpr os::Duration kLedgerTimeInGateway = 250ms;
@@ -49,6 +50,7 @@ class MarkLookup {
         found_(std::move(found)),
         mark_(match().id()),
         unasked_(found_.silent()),
+        are_silent_named_(std::cmp_greater_equal(found_.named_silent_size(), unasked_)),
         changed_(host_.loop),
         tasks_(host_.loop) {
     TICKREC_ASSERT(found_.matches_size() == 1);
@@ -97,13 +99,11 @@ class MarkLookup {
       changed_.notify();
       while (!doubts_release()) co_await changed_.wait();
       co_await os::sleep(host_.loop, kPauseBeforeAskingAgain);
-      standing = seeds_.standing_of(mark_.bytes());
+      standing = seeds_.standing_of(mark_.bytes(), kLedgerTimeIfBinned);
     }
   }
 
-  bool doubts_release() const {
-    return caller_ == Locating::kCommand && is_said_to_be_binned_ && !is_confirmed();
-  }
+  bool doubts_release() const { return is_said_to_be_binned_ && !is_confirmed(); }
 
   // A purge is for good, but only a quorum can say that a mark is still in the bin.
   void require_unreleased() const {
@@ -148,6 +148,7 @@ class MarkLookup {
   os::Task<> ask(os::Address holder) {
     auto answer = co_await os::attempt(list_holds(holder));
     --pending_;
+    if (answer) answered_.insert(holder);
     changed_.notify();
     if (!answer) {
       failed_.push_back(holder);
@@ -168,6 +169,8 @@ class MarkLookup {
         co_await os::attempt(seeds_.survey(subject_of(mark_.hex(), Subject::MARK), time));
     if (surveyed) merge(found_, *surveyed);
     silent_ = silent_in(surveyed ? *surveyed : Findings(), seeds_.copies());
+    if (!surveyed || std::cmp_less(surveyed->named_silent_size(), *silent_))
+      are_silent_named_ = false;
     if (!answers_.empty()) first_answer_ = host_.loop.now();  // It may have named more holders.
     changed_.notify();
   }
@@ -176,6 +179,28 @@ class MarkLookup {
 
   size_t unheard() const {
     return std::max<size_t>(pending_ + failed_.size() + unasked_, silent_.value_or(0));
+  }
+
+  // Rule 8: a saved window is on `copies` machines, and in two zones if there are two.
+  bool could_unheard_have_a_window() const {
+    if (unheard() < seeds_.copies()) return false;
+    const auto& silent = found_.named_silent();
+    const auto is_silent = [&](const os::Address& holder) {
+      return std::ranges::count(silent, holder, &RecorderInfo::address) > 0;
+    };
+    const size_t silent_holders = std::ranges::count_if(asked_, [&](const os::Address& holder) {
+      return !answered_.contains(holder) && is_silent(holder);
+    });
+    if (!are_silent_named_ || silent_holders < pending_ + failed_.size()) return true;
+    Spread spread;
+    for (const RecorderInfo& recorder : silent) spread.add(recorder);
+    if (spread.machines() < seeds_.copies()) return false;
+    const std::string& zone = silent.begin()->zone();
+    const auto is_in_another_zone = [&](const ListHolds::Reply& answer) {
+      return !answer.recorder().zone().empty() && answer.recorder().zone() != zone;
+    };
+    return zone.empty() || std::ranges::count(silent, zone, &RecorderInfo::zone) < silent.size() ||
+           std::ranges::none_of(answers_, is_in_another_zone);
   }
 
   std::vector<format::Steps> missing_windows(const LocateMark::Reply& reply) const {
@@ -198,13 +223,12 @@ class MarkLookup {
   bool knows_saved_windows() const { return is_confirmed() && !standing_->windows().empty(); }
 
   bool may_lack_a_window(const LocateMark::Reply& reply) const {
-    return lacks_a_saved_window(reply) || (!knows_saved_windows() && unheard() >= seeds_.copies());
+    return lacks_a_saved_window(reply) || (!knows_saved_windows() && could_unheard_have_a_window());
   }
 
   os::Duration time_for_ledger() const {
-    if (caller_ == Locating::kGateway)
-      return is_said_to_be_binned_ ? kLedgerTime : kLedgerTimeInGateway;
-    return is_said_to_be_binned_ ? kLedgerTimeIfBinned : kLedgerTime;
+    if (is_said_to_be_binned_) return kLedgerTimeIfBinned;
+    return caller_ == Locating::kGateway ? kLedgerTimeInGateway : kLedgerTime;
   }
 
   os::Duration time_for_stragglers(const LocateMark::Reply& reply) const {
@@ -283,12 +307,14 @@ class MarkLookup {
   Findings found_;
   const MarkId mark_;
   const unsigned unasked_;  // Silent recorders that may be holders too.
+  bool are_silent_named_;   // `found_` names all of those, and all that a survey has missed.
   std::optional<GetStanding::Reply> standing_;
   bool was_dropped_ = false;           // By a recorder that was named as a holder.
   bool is_said_to_be_binned_ = false;  // By a holder or a keeper, which may have missed an undo.
   bool surveying_ = false;
   std::optional<unsigned> silent_;  // Set once everybody has been asked.
   std::set<os::Address> asked_;
+  std::set<os::Address> answered_;
   size_t pending_ = 0;
   os::Time first_answer_ = os::kNever;
   std::vector<os::Address> failed_;

@@ -12,7 +12,9 @@
 #include "recorder/bulk_senders.hpp"
 #include "recorder/directory/directory.hpp"
 #include "recorder/disk/data_disk.hpp"
+#include "recorder/member/enroller.hpp"
 #include "recorder/member/member.hpp"
+#include "recorder/repair/bin_thinner.hpp"
 #include "recorder/repair/borrower.hpp"
 #include "recorder/repair/gatewayless_repair.hpp"
 #include "recorder/repair/repairer.hpp"
@@ -181,6 +183,10 @@ class Recorder::Service {
                          }});
     member_->start();
     borrower_.emplace(host_, *store_, *directory_);
+    bin_thinner_.emplace(host_, *store_, info_, *directory_, options_.copies);
+    enroller_.emplace(host_.loop, *store_, *member_, [this] {
+      return reporters_->gateways().empty() || reporters_->all_failing();
+    });
     start_fetcher_.emplace(host_, *store_, info_, *directory_);
     repairer_.emplace(host_, *store_, info_, reporters_->gateways(), *directory_, options_.copies);
     gatewayless_repair_.emplace(host_, *store_, info_, *directory_, *repairer_, options_.copies,
@@ -351,6 +357,8 @@ class Recorder::Service {
     const bool is_awaited = request.hold().purpose() <= format::Hold::SHORTCUT && !request.repair();
     const bool is_new_mark = request.hold().purpose() == format::Hold::WINDOW && !request.repair();
     const HoldId hold(request.hold().id());
+    if (!request.saved_window().empty())
+      enroller_->note_saved(MarkId(request.hold().mark().id()), HoldId(request.saved_window()));
     Answer<protocol::Keep> keeping = store_->keep(std::move(request));
     if (gives_way) keeping = follow_ups_.pass(std::move(keeping));
     protocol::Keep::Reply reply = co_await keeping;
@@ -499,6 +507,9 @@ class Recorder::Service {
       const Copy* copy = store_->holds.find(id);
       return copy != nullptr && !copy->reserved() && !copy->leaving_nonce && copy->sound();
     }));
+    reply.set_outside_bin(reply.confirmed() && std::ranges::any_of(ids, [this](const HoldId& id) {
+                            return !store_->holds.is_binned(store_->holds.find(id)->mark);
+                          }));
     co_return reply;
   }
 
@@ -580,6 +591,8 @@ class Recorder::Service {
   std::optional<Member> member_;
   google::protobuf::RepeatedPtrField<Bytes> diverged_builds_;  // As a gateway last said.
   std::optional<Borrower> borrower_;
+  std::optional<BinThinner> bin_thinner_;
+  std::optional<Enroller> enroller_;
   std::optional<StartFetcher> start_fetcher_;
   std::optional<Repairer> repairer_;
   std::optional<GatewaylessRepair> gatewayless_repair_;

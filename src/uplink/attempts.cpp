@@ -85,6 +85,7 @@ protocol::HoldOrder Attempts::order() {
     std::ranges::stable_partition(order.candidates, [&](const RecorderInfo& candidate) {
       return std::ranges::count(record_.holders(), candidate.address()) > 0;
     });
+    order.saved_window = record_.saved_window();
     order.patience = kFollowUpPatience;
     order.urgency = order.hold.purpose() == Hold::SHORTCUT ? protocol::Urgency::kShortcut
                                                            : protocol::Urgency::kExtra;

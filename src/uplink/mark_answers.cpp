@@ -48,6 +48,10 @@ Answer refusal_of(const SpooledMark& mark, std::string reason, std::string text)
 
 Answer answer_for(const SpooledMark& mark, const HoldResult& result) {
   if (!result.held()) return refusal_of(mark, word_for(result), text_for(mark, result));
+  if (result.is_released) {
+    return refusal_of(mark, "released",
+                      "the mark has been released; `tickrec release --undo` brings it back");
+  }
   TICKREC_ASSERT(mark.has_attempt() && !result.holders.empty());
   const format::Hold& hold = mark.attempt();
   Answer answer{

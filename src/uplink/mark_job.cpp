@@ -129,6 +129,7 @@ os::Task<> MarkJob::acknowledge() {
   }
   record_.set_answer(shared_memory::encode(answer));
   for (const os::Address& holder : answer.holders) record_.add_holders(holder);
+  if (result && result->held()) record_.set_saved_window(record_.attempt().id());
   if (result) record_.set_share_used(result->share_used);
   record_.clear_attempt();
   attempts_.save();

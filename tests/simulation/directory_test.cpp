@@ -277,6 +277,57 @@ TEST_P(InAnyFleet, AMarkOpensWithThreeMachinesDownAndTheGatewayRestarted) {
   }
 }
 
+TEST_F(WithoutGateways, OneSilentZoneHidesNoWindowButSilenceInTwoMay) {
+  start({.recorder_machines = 8, .zones = 2});
+  const std::string lost = studio->recorder_at(addresses[0]).zone;
+  std::ranges::stable_partition(addresses, [&](const os::Address& recorder) {
+    return studio->recorder_at(recorder).zone == lost;
+  });
+  settings.recorders.assign(addresses.end() - 3, addresses.end());
+  const Saved mark = save(3);
+  universe.run_for(5s);
+  for (size_t i = 0; i < 4; ++i) studio->node_at(addresses[i]).process.reset();
+  universe.run_for(1min);
+  LocateMark request;
+  request.set_mark(mark.id.hex());
+  EXPECT_EQ(locate(mark.id.hex())->unheard(), 0U);
+  EXPECT_EQ(ask(studio->gateway_addresses[0], request).unheard(), 0U);
+  studio->node_at(addresses[7]).process.reset();
+  EXPECT_GT(locate(mark.id.hex())->unheard(), 0U);
+}
+
+TEST_F(WithoutGateways, APressFindsTheOnlyThreeOfALargeFleetThatHaveRoom) {
+  start({.recorder_machines = 200});
+  gateway().process.reset();
+  const auto new_hold = [&](size_t bytes) {
+    format::Hold hold =
+        gateway::testing::fake_hold(random(), gateway::testing::fake_session(random()));
+    const format::Object object(random().bytes(bytes));
+    *hold.add_pieces() = format::pack(format::Piece::LOG, {}, {object}).piece;
+    return std::pair(hold, object.content());
+  };
+  // The others are not called full, but have no room for such a mark.
+  for (size_t i = 3; i < addresses.size(); ++i) {
+    protocol::Keep keep;
+    std::tie(*keep.mutable_hold(), *keep.add_objects()) = new_hold(1);
+    keep.mutable_hold()->mutable_pieces(0)->set_bytes(4'100'000);
+    keep.mutable_hold()->mutable_pieces(0)->set_objects(0, random().id<ObjectId>().bytes());
+    ASSERT_EQ(ask(addresses[i], keep).answer(), protocol::Keep::Reply::MISSING);
+  }
+  protocol::ObjectSender sender(desk.host(), {});
+  for (int press = 0; press < 3; ++press) {
+    auto [hold, object] = new_hold(1'000'000);
+    hold.mutable_session()->set_map(fmt::format("map {}", press));
+    protocol::HoldOrder order{.hold = hold, .attached = {object}};
+    order.more = [&, session = hold.session()](const std::vector<protocol::RecorderInfo>& known) {
+      return protocol::call(desk.host(), addresses.back(), protocol::place_request(session, known),
+                            10s);
+    };
+    const protocol::HoldResult result = desk.run(protocol::make_hold(sender, order));
+    EXPECT_TRUE(result.held()) << result.problem;
+  }
+}
+
 TEST_P(InAnyFleet, AfterAllHaveRestartedAMarkOpensAtOnceAndIsSoonConfirmed) {
   const Saved mark = save(1);
   gateway().process.reset();

@@ -68,7 +68,9 @@ void measure(const gateway::Gateway& gateway, http::Metrics& metrics) {
                                        {"machine", recorder.recorder().machine()}};
     metrics.gauge("recorder_up", "Whether the recorder reports", recorder.up() ? 1 : 0, labels);
     auto usage = recorder.usage();
-    if (recorder.draining()) usage.set_share_bytes(0);  // No new mark can use it.
+    // No new mark can use such a share, and what is not up is held again by others.
+    if (recorder.draining() || !recorder.up()) usage.set_share_bytes(0);
+    if (!recorder.up()) usage.set_held_bytes(0);
     http::measure_usage(metrics, usage, labels);
   }
 }

@@ -7,6 +7,7 @@
 #include "gateway/index/fresh_reports.hpp"
 #include "gateway/index/mark_age.hpp"
 #include "gateway/index/timing.hpp"
+#include "ledger/mark_row.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -24,12 +25,7 @@ bool has_news(const Mark& mark) {
 
 // Enough for a list to show the mark after its last copy has gone.
 ledger::MarkRow row_for(const Mark& mark, const Now& now) {
-  ledger::MarkRow row;
-  format::MarkInfo& info = *row.mutable_mark() = mark.info;
-  info.clear_backtrace();
-  info.clear_obstacle();
-  *row.mutable_session() = mark.session;
-  row.mutable_session()->clear_set_up_readings();
+  ledger::MarkRow row = ledger::new_mark_row(mark.info, mark.session);
   const Timing timing = timed_by_holders(mark, now);
   if (timing.age_ms) row.set_age_ms(*timing.age_ms);
   if (timing.saved_after_unix_ms) row.set_saved_after_unix_ms(*timing.saved_after_unix_ms);

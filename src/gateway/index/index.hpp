@@ -64,7 +64,6 @@ class Index {
   bool has_purges() const { return totals_.purged_marks() > 0; }
   // How many marks the ledger has purged that are not among marks().
   uint64_t forgotten_purges() const;
-  int64_t upgraded_unix_ms() const { return totals_.upgraded_unix_ms(); }
   // One that may have edits or releases which the ledger lacks, or null.
   const protocol::RecorderInfo* yet_to_be_upgraded() const;
   // False if it is silent, and may hold an acknowledged mark that this gateway has never heard of,

@@ -23,7 +23,7 @@ Timing timed_by_holders(const Mark& mark, const Now& now) {
 
 namespace {
 
-MarkAge age_in_this_cluster(const Mark& mark, const Now& now, int64_t upgraded_unix_ms) {
+MarkAge age_in_this_cluster(const Mark& mark, const Now& now) {
   const bool is_enrolled = mark.standing && mark.standing->enrolled_unix_ms != 0;
   const Timing timing = is_enrolled ? Timing() : timed_by_holders(mark, now);
   const Standing standing = is_enrolled
@@ -63,21 +63,20 @@ MarkAge age_in_this_cluster(const Mark& mark, const Now& now, int64_t upgraded_u
   dates.erase(std::remove_if(dates.begin(), dates.end(), std::not_fn(is_possible)), dates.end());
   if (dates.empty()) return age;
   const auto [earliest, latest] = std::ranges::minmax(dates);
-  // Of a mark from before the ledger, nothing better is known.
-  if (!is_enrolled || latest < upgraded_unix_ms)
-    age.least_by_date_ms = std::max(age.least_by_date_ms, since(latest));
+  age.least_by_date_ms = std::max(age.least_by_date_ms, since(latest));
   age.most_by_date_ms = std::max(age.least_by_date_ms, since(earliest));
   return age;
 }
 
 }  // namespace
 
-MarkAge age_of(const Mark& mark, const Now& now, int64_t upgraded_unix_ms) {
-  MarkAge age = age_in_this_cluster(mark, now, upgraded_unix_ms);
+MarkAge age_of(const Mark& mark, const Now& now) {
+  MarkAge age = age_in_this_cluster(mark, now);
   // One that came from a backup was saved before that, and only its own date says when.
   if (mark.session.imported() && mark.info.origin() != format::MarkInfo::IMPORT) {
     const uint64_t dated_ms =
         std::max<int64_t>(now.ledger.unix_ms() - std::max<int64_t>(mark.info.made_unix_ms(), 0), 0);
+    age.least_by_date_ms = std::max(age.least_by_date_ms, dated_ms);
     age.most_ms = std::max(age.most_ms, dated_ms);
     age.most_by_date_ms = std::max(age.most_by_date_ms, dated_ms);
   }

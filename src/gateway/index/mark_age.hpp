@@ -24,8 +24,7 @@ struct MarkAge {
   uint64_t most_ms = UINT64_MAX;
 };
 
-// `upgraded_unix_ms` is as in ledger::TotalsRow.
-MarkAge age_of(const Mark& mark, const Now& now, int64_t upgraded_unix_ms);
+MarkAge age_of(const Mark& mark, const Now& now);
 
 // Both are as in ledger::MarkRow. Neither is known if its holders have restarted since the mark
 // was saved, or that was long ago.

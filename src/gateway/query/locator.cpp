@@ -26,14 +26,15 @@ constexpr size_t kManyRecorders = 10 * kSeeds;
 constexpr auto kRestartTime = 2500ms;
 constexpr auto kRestartPoll = 100ms;
 
-size_t silent_holders_of(const Mark& mark) {
-  std::set<const Recorder*> silent;
+void add_silent_holders(const Mark& mark, Findings& findings) {
+  std::map<RecorderId, const Recorder*> silent;
   for (const KnownHold& hold : mark.holds) {
     for (const Copy& copy : hold.copies) {
-      if (!copy.recorder->up()) silent.insert(copy.recorder);
+      if (!copy.recorder->up()) silent.emplace(copy.recorder->id, copy.recorder);
     }
   }
-  return silent.size();
+  findings.set_silent(silent.size());
+  for (const auto& [id, recorder] : silent) *findings.add_named_silent() = recorder->info;
 }
 
 }  // namespace
@@ -130,7 +131,7 @@ os::Task<Findings> Locator::find(protocol::Seeds& seeds, Subject subject) {
   if (std::optional<Match> known = from_index(subject)) {
     Findings indexed;
     if (!protocol::is_session(*known))
-      indexed.set_silent(silent_holders_of(*index_.marks().find(MarkId(known->id()))));
+      add_silent_holders(*index_.marks().find(MarkId(known->id())), indexed);
     *indexed.add_matches() = std::move(*known);
     protocol::merge(found, indexed);
   }

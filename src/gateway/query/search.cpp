@@ -128,7 +128,7 @@ class MarkMatcher {
   // As far as the filter asks for that.
   bool is_age_sure(const Mark& mark) const {
     if (!filter_.sure_of_age()) return true;
-    const MarkAge age = age_of(mark, now_, index_.upgraded_unix_ms());
+    const MarkAge age = age_of(mark, now_);
     return age.least_ms >= filter_.older_than_ms() &&
            (filter_.newer_than_ms() == 0 || age.most_ms <= filter_.newer_than_ms());
   }
@@ -156,7 +156,7 @@ class MarkMatcher {
   }
   bool has_age(const Mark& mark) const {
     if (filter_.older_than_ms() == 0 && filter_.newer_than_ms() == 0) return true;
-    const MarkAge age = age_of(mark, now_, index_.upgraded_unix_ms());
+    const MarkAge age = age_of(mark, now_);
     return age.least_by_date_ms >= filter_.older_than_ms() &&
            (filter_.newer_than_ms() == 0 || age.most_by_date_ms <= filter_.newer_than_ms());
   }

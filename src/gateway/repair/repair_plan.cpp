@@ -14,6 +14,26 @@ bool is_only_second_zone(const Index& index, const Replicated& stored, const Rec
          !spread.has_zone(draining.info);
 }
 
+// A released mark makes do with fewer copies while nobody has room for another. Its holder's word
+// must be newer than the drain, or it may have given its copy up on the strength of the drained
+// one.
+bool makes_do(const Index& index, const KnownHold& hold, const Recorder& draining) {
+  const auto stays = [&](const Copy& copy) {
+    return copy.stands() && copy.recorder->last_heard > draining.drain_heard_of + kSilence;
+  };
+  const Spread spread = hold.standing();
+  const auto helps = [&](const Recorder* recorder) {
+    return index.goal().helped_by(recorder->info, spread);
+  };
+  const auto has_room = [&](const Recorder* recorder) {
+    return helps(recorder) && (!recorder->usage.has_room_for_bin_bytes() ||
+                               recorder->usage.room_for_bin_bytes() >= hold.bytes);
+  };
+  return std::ranges::any_of(index.fleet().ring(), helps) &&
+         std::ranges::any_of(hold.copies, stays) &&
+         std::ranges::none_of(index.fleet().ring(), has_room);
+}
+
 }  // namespace
 
 RepairPlan plan_repair(const Index& index, const Mark& mark, os::Time now, unsigned attempt) {
@@ -33,6 +53,7 @@ RepairPlan plan_repair(const Index& index, const Mark& mark, os::Time now, unsig
 bool is_safe_from_drain(const Index& index, const Mark& mark, const Recorder& draining) {
   return std::ranges::all_of(mark.holds, [&](const KnownHold& hold) {
     return hold.ended || hold.copy_on(draining) == nullptr ||
+           (mark.is_binned() && makes_do(index, hold, draining)) ||
            (protocol::is_spread_enough(index.fleet(), index.goal(), hold) &&
             !is_only_second_zone(index, hold, draining));
   });

@@ -143,6 +143,10 @@ os::Task<bool> Repairer::give(const MarkId& mark, const RepairOrder& order) {
   }
   auto request = about_holds(protocol::CopyHolds());
   *request.mutable_to() = order.target->info;
+  request.set_is_last_copy(
+      std::ranges::any_of(index_.marks().find(mark)->holds, [&](const KnownHold& hold) {
+        return std::ranges::count(order.holds, hold.id) > 0 && hold.standing().machines() == 0;
+      }));
   // Only the target knows what other gateways are sending it, and what the mark shares there.
   if (order.kind == Kind::kMoveHolds) request.set_up_to_percent(kCrowdedPercent);
   return dispatcher_.give(order, request);

@@ -47,8 +47,8 @@ Directory::Directory(os::Host& host, Store& store, const protocol::RecorderInfo&
       announcer_(host, store, roster_, overlay_, registry_),
       surveyor_(host, roster_, overlay_, std::bind_front(&Directory::find_here, this),
                 options.copies),
-      placer_(host, roster_, overlay_, std::bind_front(&Directory::load, this), owner_.is_stranger,
-              options.copies),
+      placer_(host, roster_, overlay_, surveyor_, std::bind_front(&Directory::load, this),
+              owner_.is_stranger, options.copies),
       tasks_(host.loop) {
   roster_.merge(store.neighbours.members());
   tasks_.spawn(keep_roster());
@@ -159,6 +159,12 @@ os::Task<Findings> Directory::find_here(Subject subject) {
   Findings found = co_await find_in(store_, IdRange(subject), roster_.self().recorder().address());
   if (found.matches_size() == 1 && has(store_, found.matches(0).id()))
     announcer_.repeat(found.matches(0).id());
+  if (subject.wants_room()) {
+    protocol::GetLoad::Reply own = load();
+    own.clear_streams();
+    own.clear_recent_maps();
+    if (!own.closed() && own.free_share_bytes() > 0) *found.add_roomiest() = std::move(own);
+  }
   co_return found;
 }
 
@@ -234,6 +240,8 @@ protocol::GetLoad::Reply Directory::load() {
   load.mutable_recent_maps()->Add(recent_maps_.begin(), recent_maps_.end());
   const auto share_bytes = static_cast<double>(store_.share_bytes());
   load.set_share_used(share_bytes > 0 ? store_.holds.held_bytes() / share_bytes : 1);
+  load.set_free_share_bytes(store_.share_bytes() -
+                            std::min(store_.share_bytes(), store_.holds.held_bytes()));
   if (const auto origin = owner_.admitted_to()) load.set_admitted_to(*origin);
   load.set_closed(owner_.draining() || !store_.reclaimer.trouble().empty());
   load.set_slow_disk(store_.volume.health().syncs().is_slow());

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <bit>
 
+#include "protocol/findings.hpp"
 #include "protocol/recorder_choice.hpp"
+#include "protocol/spread.hpp"
 
 namespace tickrec::recorder {
 namespace {
@@ -38,6 +40,11 @@ constexpr double kOtherPlacers = 2;
 // The first recorders of a new cluster may all be in one zone. A room that is told of one zone has
 // its marks acknowledged there.
 constexpr os::Duration kWaitForZones = 6s;
+// A caller that has used up more than one placement may be in a fleet in which few have room.
+// Places on the ring can miss those, so everybody is asked, but not often.
+constexpr int kTriedBeforeSurvey = 12;
+constexpr std::chrono::milliseconds kSurveyTime = 500ms;
+constexpr os::Duration kSurveyLife = 3s;
 
 }  // namespace
 
@@ -56,6 +63,11 @@ os::Task<Place::Reply> Placer::place(Place request) {
                               : std::bit_width(roster_.estimated_size() / kNearbyMachines) +
                                     kExtraPlaces + kSteadyPlaces;
   PlaceNear::Reply best;
+  if (!overlay_.is_small() && request.avoid_size() >= kTriedBeforeSurvey) {
+    const std::vector<protocol::RecorderInfo> roomiest = co_await find_roomiest(request);
+    best.mutable_recorders()->Add(roomiest.begin(), roomiest.end());
+    best.set_good(!roomiest.empty());
+  }
   for (unsigned tried = 0; tried < places && !best.good() && host_.loop.now() < deadline; ++tried) {
     const uint64_t choices = uint64_t{1} << (std::max(tried, kSteadyPlaces) - kSteadyPlaces);
     const uint64_t number = std::min(tried, kSteadyPlaces) + choices + host_.random.below(choices);
@@ -80,6 +92,38 @@ os::Task<Place::Reply> Placer::place(Place request) {
   for (const std::string& zone : roster_.zones()) reply.add_zones(zone);
   reply.set_all_zones(overlay_.knows_all_zones(copies_));
   co_return reply;
+}
+
+os::Task<std::vector<protocol::RecorderInfo>> Placer::find_roomiest(Place request) {
+  if (room_surveyed_ < host_.loop.now() - kSurveyLife) {
+    room_surveyed_ = os::kNever;
+    tasks_.spawn(survey_room());
+  }
+  while (room_surveyed_ == os::kNever) co_await heard_.wait();
+  // The roomiest of each zone come first.
+  std::vector<protocol::RecorderInfo> chosen;
+  protocol::Spread spread;
+  for (const bool only_new_zones : {true, false}) {
+    for (const Load& load : room_.roomiest()) {
+      const protocol::RecorderInfo& recorder = load.recorder();
+      if (chosen.size() >= std::max(request.count(), 1U) || is_stranger_(load) ||
+          protocol::avoids(request, recorder) || spread.has_machine(recorder) ||
+          (only_new_zones && spread.has_zone(recorder)))
+        continue;
+      chosen.push_back(recorder);
+      spread.add(recorder);
+    }
+  }
+  co_return chosen;
+}
+
+os::Task<> Placer::survey_room() {
+  protocol::Subject subject = protocol::subject_of(MarkId().hex(), protocol::Subject::MARK);
+  subject.set_wants_room(true);
+  auto found = co_await os::attempt(surveyor_.survey(std::move(subject), kSurveyTime));
+  room_ = found ? std::move(*found) : protocol::Findings();
+  room_surveyed_ = host_.loop.now();
+  heard_.notify();
 }
 
 os::Task<PlaceNear::Reply> Placer::place_near(PlaceNear request) {

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "recorder/directory/overlay.hpp"
+#include "recorder/directory/surveyor.hpp"
 
 namespace tickrec::recorder {
 
@@ -19,11 +19,12 @@ class Placer {
   // Whether it is of a recorder that has yet to be admitted (rule 30).
   using IsStranger = std::function<bool(const Load&)>;
 
-  Placer(os::Host& host, const Roster& roster, Overlay& overlay, std::function<Load()> own_load,
-         IsStranger is_stranger, unsigned copies)
+  Placer(os::Host& host, const Roster& roster, Overlay& overlay, Surveyor& surveyor,
+         std::function<Load()> own_load, IsStranger is_stranger, unsigned copies)
       : host_(host),
         roster_(roster),
         overlay_(overlay),
+        surveyor_(surveyor),
         own_load_(std::move(own_load)),
         is_stranger_(std::move(is_stranger)),
         copies_(copies),
@@ -47,6 +48,8 @@ class Placer {
 
   void require_roster() const;
   std::vector<os::Address> nearby(const protocol::Place& request) const;
+  os::Task<std::vector<protocol::RecorderInfo>> find_roomiest(protocol::Place request);
+  os::Task<> survey_room();
   os::Task<> learn_loads(std::vector<os::Address> addresses);
   os::Task<> ask(os::Address address);
   os::Task<protocol::PlaceNear::Reply> place_here(protocol::PlaceNear request);
@@ -54,11 +57,14 @@ class Placer {
   os::Host& host_;
   const Roster& roster_;
   Overlay& overlay_;
+  Surveyor& surveyor_;
   std::function<Load()> own_load_;
   IsStranger is_stranger_;
   const unsigned copies_;
   const os::Time started_;
   std::map<os::Address, Nearby> nearby_;
+  protocol::Findings room_;
+  os::Time room_surveyed_ = os::Time::min();  // Never, while that is under way.
   os::Signal heard_;
   os::Scope tasks_;
 };

@@ -136,7 +136,7 @@ os::Task<Findings> Surveyor::ask_alone(Arc arc, protocol::RecorderInfo head) {
   auto reply = co_await os::attempt(ask(arc, head.address()));
   if (reply && reply->has_findings()) co_return std::move(*reply->mutable_findings());
   Findings silence = silence_of(1);
-  if (!head.machine().empty()) silence.add_silent_machines(head.machine());
+  if (!head.machine().empty()) *silence.add_named_silent() = head;
   co_return silence;
 }
 

@@ -13,26 +13,17 @@ constexpr size_t kMostMarks = 1'000;
 }  // namespace
 
 BinPurger::BinPurger(os::Loop& loop, Store& store, ledger::Client& client, LedgerWatch& watch)
-    : loop_(loop),
-      store_(store),
-      client_(client),
-      watch_(watch),
-      wanted_(loop),
-      ended_(loop),
-      tasks_(loop) {
+    : loop_(loop), store_(store), client_(client), watch_(watch), rounds_(loop), tasks_(loop) {
   store.purge_from_bin = std::bind_front(&BinPurger::await_purge, this);
   store.on_new_hold = std::bind_front(&BinPurger::note_new_hold, this);
   tasks_.spawn(run());
 }
 
-os::Task<> BinPurger::await_purge(uint64_t bytes) {
+os::Task<bool> BinPurger::await_purge(uint64_t bytes) {
   const uint64_t held_bytes = store_.holds.all_held_bytes();
-  wanted_held_bytes_ =
-      std::min(wanted_held_bytes_.value_or(UINT64_MAX), held_bytes - std::min(held_bytes, bytes));
-  wanted_.notify();
   const os::Time deadline = loop_.now() + (has_failed_ ? kPurgeTime / 10 : kPurgeTime);
-  for (const uint64_t round = rounds_begun_ + 1; rounds_ended_ < round && loop_.now() < deadline;)
-    co_await ended_.wait_until(deadline);
+  const bool ended = co_await rounds_.await(held_bytes - std::min(held_bytes, bytes), deadline);
+  co_return ended && !has_failed_;
 }
 
 uint64_t BinPurger::bytes_over(uint64_t level_bytes) const {
@@ -51,10 +42,10 @@ void BinPurger::note_new_hold(uint64_t bytes) {
   earned_bytes_ = has_new_hold_ ? earned_bytes_ + static_cast<int64_t>(bytes) : 0;
 }
 
-std::vector<MarkId> BinPurger::choose_marks() {
+std::vector<MarkId> BinPurger::choose_marks(std::optional<uint64_t> wanted_held_bytes) {
   note_freed();
-  if (const std::optional<uint64_t> wanted = std::exchange(wanted_held_bytes_, {}))
-    return store_.holds.oldest_in_bin(bytes_over(*wanted), UINT64_MAX, kMostMarks);
+  if (wanted_held_bytes)
+    return store_.holds.oldest_in_bin(bytes_over(*wanted_held_bytes), UINT64_MAX, kMostMarks);
   if (!std::exchange(has_new_hold_, false) || earned_bytes_ <= 0) return {};
   // A quarter more, since marks are seldom of just one size.
   return store_.holds.oldest_in_bin(
@@ -64,18 +55,16 @@ std::vector<MarkId> BinPurger::choose_marks() {
 
 os::Task<> BinPurger::run() {
   for (;;) {
-    if (!wanted_held_bytes_) co_await wanted_.wait_for(kPeriod);
-    ++rounds_begun_;
+    const std::optional<uint64_t> wanted = co_await rounds_.begin(loop_.now() + kPeriod);
     has_failed_ = has_failed_ && bytes_over(store_.most_bytes_with_bin()) > 0;
-    if (const std::vector<MarkId> marks = choose_marks(); !marks.empty()) {
+    if (const std::vector<MarkId> marks = choose_marks(wanted); !marks.empty()) {
       const os::Outcome<> purged = co_await os::attempt(purge(marks));
       if (!purged && !has_failed_)
         log::warning("the bin is full, and cannot be purged", "why", purged.error().what());
       has_failed_ = !purged;
       has_new_hold_ = has_new_hold_ || has_failed_;
     }
-    ++rounds_ended_;
-    ended_.notify();
+    rounds_.end();
   }
 }
 

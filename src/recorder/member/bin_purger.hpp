@@ -1,6 +1,7 @@
 #pragma once
 
 #include "recorder/member/ledger_watch.hpp"
+#include "recorder/store/awaited_rounds.hpp"
 
 namespace tickrec::recorder {
 
@@ -17,28 +18,23 @@ class BinPurger {
   }
 
  private:
-  os::Task<> await_purge(uint64_t bytes);
+  os::Task<bool> await_purge(uint64_t bytes);
   os::Task<> run();
   void note_freed();
   void note_new_hold(uint64_t bytes);
   uint64_t bytes_over(uint64_t level_bytes) const;
-  std::vector<MarkId> choose_marks();
+  std::vector<MarkId> choose_marks(std::optional<uint64_t> wanted_held_bytes);
   os::Task<> purge(std::vector<MarkId> marks);
 
   os::Loop& loop_;
   Store& store_;
   ledger::Client& client_;
   LedgerWatch& watch_;
-  // That all holds may take, if those that are waiting are to fit.
-  std::optional<uint64_t> wanted_held_bytes_;
   int64_t earned_bytes_ = 0;  // What new holds have added beside a full bin, less what has left it.
   int64_t binned_bytes_ = 0;  // When that was last worked out.
   bool has_new_hold_ = false;
-  uint64_t rounds_begun_ = 0;
-  uint64_t rounds_ended_ = 0;
   bool has_failed_ = false;
-  os::Signal wanted_;
-  os::Signal ended_;
+  AwaitedRounds rounds_;  // The level is what all holds may take.
   os::Scope tasks_;
 };
 

@@ -1,4 +1,7 @@
 // Rule 28, on the recorders' side.
+#include <ranges>
+
+#include "protocol/hold_maker.hpp"
 #include "recorder/member/testing.hpp"
 
 namespace tickrec::recorder::testing {
@@ -13,6 +16,37 @@ struct Bin : ::testing::Test, Cluster {
       held.push_back(next);
       ASSERT_LT(held.size(), 100U);
     }
+  }
+  // Released marks, each on every recorder, until none has room for another.
+  void fill_bins() {
+    for (bool fits = true; fits;) {
+      Keep copy = new_keep(kMarkBytes);
+      copy.set_repair(true);
+      copy.set_yields(true);
+      fits = std::ranges::all_of(machines(), [&](const Machine& machine) {
+        return keep(machine, copy) == Keep::Reply::HELD;
+      });
+      if (!fits) break;
+      held.push_back(copy);
+      release(copy);
+    }
+  }
+  size_t copies_of(const Keep& request) {
+    return std::ranges::count_if(machines(), [&](const Machine& machine) {
+      return machine.is_up() && has(machine, request);
+    });
+  }
+  size_t fewest_copies() {
+    return std::ranges::min(held | std::views::transform(std::bind_front(&Bin::copies_of, this)));
+  }
+  size_t count_purged() {
+    universe.run_for(5s);
+    return std::ranges::count_if(held, std::bind_front(&Bin::is_purged, this));
+  }
+  Keep new_repair() {
+    Keep copy = new_keep(kMarkBytes);
+    copy.set_repair(true);
+    return copy;
   }
   bool is_purged(const Keep& request) {
     return has_row(ledger::purge_key(MarkId(request.hold().mark().id())));
@@ -129,6 +163,7 @@ TEST_F(Bin, WithNoQuorumAndNoRoomANewMarkIsRefusedAndNothingIsPurged) {
   const Keep::Reply reply = ask(machine, next);
   EXPECT_EQ(reply.answer(), Keep::Reply::SHARE_FULL);
   EXPECT_THAT(reply.why_full(), ::testing::HasSubstr("released marks"));
+  EXPECT_TRUE(reply.awaits_purge());
   EXPECT_TRUE(has(machine, held[0]));
   machines()[1].start();
   ASSERT_TRUE(is_confirmed());
@@ -205,15 +240,78 @@ TEST_F(Bin, APressOnAShrunkenDiskPurgesOnlyAboutItsOwnSize) {
   EXPECT_EQ(std::ranges::count_if(held, std::bind_front(&Bin::is_purged, this)), 1);
 }
 
-// An open bug: see docs/known-issues.md.
-TEST_F(Bin, DISABLED_NewMarksFillTheShareThoughTheBinIsFullAndThereIsNoQuorum) {
+TEST_F(Bin, RepairTakesItsThirdCopiesAndThenItsSecondButNeverItsLast) {
   start(3);
-  fill_share(machines()[0]);
-  const std::vector<Keep> released = std::exchange(held, {});
-  for (const Keep& request : released) release(request);
+  fill_bins();
+  for (int i = 0; i < 5; ++i) {
+    for (const Machine& machine : machines())
+      ASSERT_EQ(keep(machine, new_repair()), Keep::Reply::HELD);
+  }
+  EXPECT_EQ(fewest_copies(), 2U);
+  // All at once, so that each would rely on the others' copies.
+  for (size_t round = 0; round < held.size(); ++round) {
+    os::Group<os::Address, Keep::Reply> repairs(client.host().loop);
+    for (const Machine& machine : machines())
+      repairs.add(machine.address(), object_sender.deliver(machine.address(), new_repair()));
+    while (repairs.pending() > 0) client.run(repairs.next());
+  }
+  for (const Keep& request : held) EXPECT_EQ(copies_of(request), 1U);
+  EXPECT_EQ(count_purged(), 0U);
+}
+
+TEST_F(Bin, WithNoQuorumANewMarkTakesItsSpareCopies) {
+  start(3);
+  fill_bins();
   machines()[1].crash();
   fill_share(machines()[0]);
-  EXPECT_EQ(held.size(), released.size());
+  EXPECT_GE(machines()[0].usage().held_bytes(), 4 * kMB);
+}
+
+TEST_F(Bin, PressesThatADiskRefusesAllTheSamePurgeNothing) {
+  start(4);
+  Machine& machine = non_keeper();
+  fill_share(machine);
+  for (const Keep& request : held) release(request);
+  machine.options.budget_bytes = 2 * kMB;
+  machine.restart();
+  universe.run_for(10s);
+  for (int i = 0; i < 5; ++i)
+    EXPECT_EQ(keep(machine, new_keep(kMarkBytes / 2)), Keep::Reply::SHARE_FULL);
+  EXPECT_EQ(count_purged(), 0U);
+}
+
+TEST_F(Bin, APressWaitsForThePurgeThatItNeeds) {
+  mark_share = 1;
+  start(5);
+  fill_share(machines()[0]);
+  for (int i = 0; i < 3; ++i) release(held[i]);
+  for (const int down : {3, 4}) machines()[down].crash();
+  protocol::HoldOrder order{.hold = new_keep(3 * kMarkBytes).hold()};
+  for (const int up : {0, 1, 2}) order.candidates.push_back(machines()[up].info());
+  const auto press = [&] { return client.run(protocol::make_hold(object_sender, order)); };
+  const protocol::HoldResult result = press();
+  EXPECT_EQ(result.answer, protocol::HoldResult::Answer::kUnreachable);
+  EXPECT_THAT(result.problem, ::testing::HasSubstr("released marks"));
+  machines()[3].start();
+  ASSERT_TRUE(is_confirmed());
+  EXPECT_TRUE(press().held());
+}
+
+TEST_F(Bin, AMakerHearsOfAReleaseThatCameBeforeTheLastCopy) {
+  start(4);
+  Machine& late = non_keeper();
+  const Keep request = new_keep();
+  protocol::HoldOrder order{.hold = request.hold()};
+  order.candidates = {late.info(), keeper(0).info(), keeper(1).info()};
+  late.process().pause();
+  os::Group<bool, protocol::HoldResult> press(client.host().loop);
+  press.add(true, protocol::make_hold(object_sender, order));
+  universe.run_for(500ms);
+  release(request);
+  late.process().resume();
+  const protocol::HoldResult result = *client.run(press.next())->outcome;
+  EXPECT_TRUE(result.held());
+  EXPECT_TRUE(result.is_released);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "ledger/recovery.hpp"
 #include "ledger/row_value.hpp"
 #include "ledger/rows.hpp"
+#include "ledger/timing.hpp"
 #include "protocol/retry.hpp"
 #include "recorder/member/old_records.hpp"
 
@@ -168,6 +169,20 @@ os::Task<> Member::sync() {
   return keeper_.sync();
 }
 
+std::optional<int64_t> Member::ledger_unix_ms() const {
+  if (leader_heard_ < host_.loop.now() - kSearchPeriod) return std::nullopt;
+  return leaders_unix_ms_ + (host_.loop.now() - leader_heard_) / 1ms;
+}
+
+os::Task<> Member::enrol(ledger::Enrol news) {
+  require_unfenced();
+  ledger::Change change;
+  *change.mutable_enrol() = std::move(news);
+  const auto changed = co_await client_.change(change.SerializeAsString());
+  const auto answer = format::parse<ledger::Answer>(changed.answer, "the ledger's answer");
+  if (answer.refusal() != ledger::Answer::NONE) fail(Cause::kRefused, "{}", answer.why());
+}
+
 void Member::take_cluster_row(const protocol::LedgerRow& row, uint64_t entry) {
   const Bytes& key = row.key();
   if (key == ledger::member_key(RecorderId(self_.id()))) take_own_row(ledger::value_of(row), entry);
@@ -218,6 +233,7 @@ void Member::note_keepers() {
 
 void Member::note_clock(const protocol::LedgerClock& clock) {
   leader_heard_ = host_.loop.now();
+  leaders_unix_ms_ = clock.unix_ms();
   revocations_->hear_from_ledger(clock.unix_ms());
   if (std::abs(clock.unix_ms() - standing_.stored().unix_ms()) > kCalendarNoteGapMs)
     standing_.change([&](StoredStanding& stored) { stored.set_unix_ms(clock.unix_ms()); });
@@ -436,7 +452,9 @@ os::Task<protocol::ReadLedger::Reply> Member::answer(Caller caller, protocol::Re
 os::Task<protocol::GetStanding::Reply> Member::answer(Caller, protocol::GetStanding request) {
   require_unfenced();
   if (!request.prefix().empty()) return ledger::read_ids(client_, request.prefix());
-  return ledger::read_standing(client_, MarkId(request.mark()));
+  const std::chrono::milliseconds patience(request.patience_ms());
+  return ledger::read_standing(client_, MarkId(request.mark()),
+                               std::min(patience, 2 * ledger::kSyncTime));
 }
 
 os::Task<protocol::CatchUp::Reply> Member::answer(Caller caller, protocol::CatchUp request) {

@@ -42,6 +42,10 @@ class Member {
   os::Task<> require_in_touch();
   bool is_in_touch() const;
   os::Task<> sync();
+  // The keepers' calendar, or a little less. Nothing, unless a leader has just been heard of.
+  std::optional<int64_t> ledger_unix_ms() const;
+  // Throws unless the ledger has taken it.
+  os::Task<> enrol(ledger::Enrol news);
 
   os::Task<ledger::FindLedger::Reply> answer(protocol::Caller, ledger::FindLedger request);
   os::Task<ledger::Canvass::Reply> answer(protocol::Caller, ledger::Canvass request);
@@ -94,6 +98,7 @@ class Member {
   bool is_catching_up_ = false;
   os::Signal caught_up_{host_.loop};
   os::Time leader_heard_ = os::Time::min();
+  int64_t leaders_unix_ms_ = 0;  // Then.
   os::Signal row_changed_;
   Admission admission_;
   std::optional<Revocations> revocations_;

@@ -6,6 +6,7 @@
 #include "protocol/gateway.pb.h"
 #include "protocol/rpc.hpp"
 #include "protocol/spread.hpp"
+#include "recorder/repair/leaving.hpp"
 #include "recorder/store/listing.hpp"
 #include "recorder/store/requests.hpp"
 
@@ -134,6 +135,7 @@ os::Task<> Repairer::copy_hold(HoldId id, const protocol::CopyHolds& order) {
   request.set_repair(true);
   request.set_up_to_percent(order.up_to_percent());
   request.set_may_prove_spare(order.may_prove_spare());
+  request.set_yields(store_.holds.is_binned(copy->mark) && !order.is_last_copy());
   // What no other hold here needs is likely to be missing, so it need not be asked about.
   const std::vector<ObjectId> own = unshared_objects(*copy);
   if (is_light(own)) co_await attach(own, request);
@@ -207,48 +209,23 @@ os::Task<protocol::DropSpares::Reply> Repairer::drop_spares(protocol::DropSpares
     if (!has_sent)
       fail(Cause::kUnavailable, "its session's start is still being copied; try again");
   }
-  const uint64_t nonce = host_.random();
-  for (const HoldId& id : ids) {
-    Copy* copy = store_.holds.find(id);
-    if (copy != nullptr && !copy->reserved()) store_.holds.set_leaving(*copy, nonce);
-  }
-  os::Outcome<> confirmed = co_await os::attempt(require_keepers(order, nonce));
-  for (const HoldId& id : ids) {
-    Copy* copy = store_.holds.find(id);
-    if (copy == nullptr || copy->leaving_nonce != nonce) continue;
-    if (confirmed) {
-      store_.holds.drop(*copy);
-    } else {
-      store_.holds.set_leaving(*copy, std::nullopt);
-    }
-  }
-  if (!confirmed) throw Error(confirmed.error());
-  co_return protocol::DropSpares::Reply();
-}
-
-os::Task<> Repairer::require_keepers(const protocol::DropSpares& order, uint64_t nonce) {
-  protocol::ConfirmHolds question;
-  *question.mutable_holds() = order.holds();
-  question.set_nonce(nonce);
   protocol::Spread before;
   before.add(self_);
-  os::Group<os::Address, protocol::ConfirmHolds::Reply> calls(host_.loop);
+  std::vector<os::Address> keepers;
   for (const protocol::RecorderInfo& keeper : order.keepers()) {
     before.add(keeper);
-    calls.add(keeper.address(), protocol::call(host_, keeper.address(), question, kPeerTimeout));
+    keepers.push_back(keeper.address());
   }
-
-  std::vector<protocol::RecorderInfo> confirmed;
-  while (auto answer = co_await calls.next()) {
-    if (!answer->outcome) continue;
-    const protocol::ConfirmHolds::Reply& reply = *answer->outcome;
-    if (reply.confirmed() && reply.nonce() == nonce) confirmed.push_back(reply.recorder());
-  }
+  Leaving leaving(host_, store_.holds, ids);
+  const Leaving::Answers answers = co_await leaving.ask(std::move(keepers), kPeerTimeout);
   protocol::Spread after;
-  for (const protocol::RecorderInfo& keeper : confirmed) after.add(keeper);
+  for (const protocol::RecorderInfo& keeper : answers.confirmed_by) after.add(keeper);
   size_t zones = std::min<size_t>(before.zones(), copies_);
   if (store_.is_overfull()) zones = std::min<size_t>(zones, 2);
-  if (after.machines() >= copies_ && after.zones() >= zones) co_return;
+  if (after.machines() >= copies_ && after.zones() >= zones) {
+    leaving.drop();
+    co_return protocol::DropSpares::Reply();
+  }
   fail(Cause::kUnavailable,
        "the copy on {} stays: of {} keepers, {} machines in {} zones confirmed, and it takes {} in "
        "{}",

@@ -31,7 +31,6 @@ class Repairer {
   os::Task<> attach(std::vector<ObjectId> ids, protocol::Keep& request);
   bool is_light(const std::vector<ObjectId>& ids) const;
   os::Task<> copy_history(protocol::CopySession order);
-  os::Task<> require_keepers(const protocol::DropSpares& order, uint64_t nonce);
   os::Task<> mend_all();
   os::Task<std::vector<os::Address>> other_holders(MarkId mark);
   os::Task<> mend(HoldId id);

@@ -140,9 +140,15 @@ std::optional<Victim> next_victim(const SessionId& id, const StoredSession& sess
   return log_before(window_start(session), id, session);
 }
 
+// Nothing else tells these steps from ones that were lost.
+void log_evicted(const SessionId& session, const StepSet& evicted) {
+  for (const StepRange steps : evicted.ranges())
+    log::info("evicted", "session", session, "first", steps.first, "last", steps.last);
+}
+
 void take(History& history, const Victim& victim, std::optional<Step> marked = {}) {
   StoredSession& session = history.sessions().at(victim.session);
-  if (victim.piece && victim.piece->first != Piece::BASE)
+  if (victim.piece && victim.piece->first != Piece::BASE && victim.piece->first != Piece::SHORTCUT)
     return session.remove(victim.piece->first, victim.piece->second);
   StepSet evicted = session.coverage().restorable();
   StepSet runs = session.coverage().log();  // A base that is elsewhere may restore it.
@@ -156,11 +162,11 @@ void take(History& history, const Victim& victim, std::optional<Step> marked = {
   if (const StoredSession* left = history.find(victim.session)) {
     evicted = evicted.without(left->coverage().restorable());
     runs = runs.without(left->coverage().log());
+    if (!evicted.empty() && evicted.last() >= left->coverage().restorable().last())
+      session.baseless_from = evicted.last() + 1;
   }
   evicted.add(runs);
-  // Nothing else tells these steps from ones that were lost.
-  for (const StepRange steps : evicted.ranges())
-    log::info("evicted", "session", victim.session, "first", steps.first, "last", steps.last);
+  log_evicted(victim.session, evicted);
 }
 
 using ObjectSet = boost::unordered_flat_set<const StoredObject*>;
@@ -204,6 +210,20 @@ bool evict(History& history, const Holds& holds, Changes& changes, Tier tier, os
       consider(victim.session, *session);
   }
   return took;
+}
+
+void log_steps_without_base(StoredSession& session, const std::vector<Step>& passed_over) {
+  for (const Step base : passed_over)
+    session.baseless_from = std::min(session.baseless_from.value_or(base), base);
+  if (!session.baseless_from) return;
+  StepSet since;
+  since.add({*session.baseless_from, Step(UINT64_MAX - 1)});
+  const StepSet logged = session.coverage().log().within(since);
+  if (logged.empty()) return;
+  const StepSet baseless = logged.without(session.coverage().restorable());
+  log_evicted(session.id(), baseless);
+  session.baseless_from = logged.last() + 1;
+  if (baseless.empty() || baseless.last() < logged.last()) session.baseless_from.reset();
 }
 
 bool limit_starts(History& history, Changes& changes, uint64_t bytes) {

@@ -27,4 +27,8 @@ bool evict(History& history, const Holds& holds, Changes& changes, Tier tier, os
 // Evicts from kStarts until that takes at most `bytes`. False if it already did.
 bool limit_starts(History& history, Changes& changes, uint64_t bytes);
 
+// Call it after each Store, with the steps of its bases for which there was no room. Log that comes
+// after such a base, or after an evicted one, cannot be restored here, and is logged as evicted.
+void log_steps_without_base(StoredSession& session, const std::vector<Step>& passed_over);
+
 }  // namespace tickrec::recorder

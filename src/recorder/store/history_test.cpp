@@ -389,5 +389,21 @@ TEST_F(Evicting, LogsTheLogThatHadNoBaseHere) {
   EXPECT_TRUE(*logged);
 }
 
+TEST_F(Evicting, LogsTheStepsThatFollowABaseForWhichThereWasNoRoom) {
+  held_on(machine, 4 * kMB);
+  Room room = new_room();
+  const auto logged = std::make_shared<std::string>();
+  log::set_sink([=](std::string_view line) { *logged += line; });
+  log::set_level(log::Level::kInfo);
+  const std::vector<Piece> pieces = play(room, 20, 6 * kMB);
+  for (const Piece& each : pieces) store(machine, room, {each});
+  store(machine, room, play(room, 10));
+  log::set_level(log::Level::kOff);
+  log::set_sink([](std::string_view line) { fmt::print(stderr, "{}", line); });
+  EXPECT_THAT(*logged, ::testing::HasSubstr(" first=0 last=299"));
+  EXPECT_THAT(*logged, ::testing::HasSubstr(" first=300 last=599"));
+  EXPECT_THAT(*logged, ::testing::Not(::testing::HasSubstr(" last=899")));
+}
+
 }  // namespace
 }  // namespace tickrec::recorder::testing

@@ -50,19 +50,35 @@ HoldRecord::HoldRecord(const format::Hold& hold, const ObjectTable& objects)
       ByteWriter(numbers).fixed(objects.number_of(ObjectId(id)).value());
     piece.clear_objects();
     piece.add_objects(std::move(numbers));
+    ByteWriter(abridged_pieces_).sized(piece.SerializeAsString());
   }
-  abridged_ = abridged.SerializeAsString();
+  abridged_pieces_.shrink_to_fit();
+  abridged.clear_pieces();
+  without_pieces_ = abridged.SerializeAsString();
+}
+
+format::Piece HoldRecord::unabridge(BytesView abridged) const {
+  auto piece = format::parse<format::Piece>(abridged, "a piece");
+  const Bytes numbers = std::move(*piece.mutable_objects(0));
+  piece.clear_objects();
+  for (ByteReader in(numbers); !in.done();)
+    piece.add_objects(objects_.at(in.fixed<ObjectNumber>()).id.bytes());
+  return piece;
 }
 
 format::Hold HoldRecord::hold() const {
-  auto hold = format::parse<format::Hold>(abridged_, "a hold");
-  for (format::Piece& piece : *hold.mutable_pieces()) {
-    const Bytes numbers = std::move(*piece.mutable_objects(0));
-    piece.clear_objects();
-    for (ByteReader in(numbers); !in.done();)
-      piece.add_objects(objects_.at(in.fixed<ObjectNumber>()).id.bytes());
-  }
+  auto hold = format::parse<format::Hold>(without_pieces_, "a hold");
+  for (ByteReader in(abridged_pieces_); !in.done();) *hold.add_pieces() = unabridge(in.sized());
   return hold;
+}
+
+std::vector<format::Piece> HoldRecord::new_pieces(Seen& seen) const {
+  std::vector<format::Piece> pieces;
+  for (ByteReader in(abridged_pieces_); !in.done();) {
+    const BytesView abridged = in.sized();
+    if (seen.insert(abridged).second) pieces.push_back(unabridge(abridged));
+  }
+  return pieces;
 }
 
 Receipt::Content Receipt::decode(BytesView payload) {

@@ -18,13 +18,21 @@ class HoldRecord final : public Rewritable {
   HoldRecord(const format::Hold& hold, const ObjectTable& objects);
 
   format::Hold hold() const;
+  // Those of its pieces that are not `seen`, to which it adds views of this record. The holds of a
+  // long session name the same pieces thousands of times, and to unpack them all takes seconds.
+  using Seen = boost::unordered_flat_set<BytesView, std::hash<BytesView>>;
+  std::vector<format::Piece> new_pieces(Seen& seen) const;
   uint32_t payload_bytes() const { return payload_bytes_; }
   EntryKind entry_kind() const override { return EntryKind::kHold; }
   Bytes encode() const override { return hold().SerializeAsString(); }
 
  private:
+  format::Piece unabridge(BytesView abridged) const;
+
   const ObjectTable& objects_;
-  Bytes abridged_;  // A Hold in which each piece has one "object": all its numbers, end to end.
+  Bytes without_pieces_;
+  // Each after its length. It has one "object": all its numbers, end to end.
+  Bytes abridged_pieces_;
   uint32_t payload_bytes_;
 };
 
@@ -141,11 +149,13 @@ class Holds {
   os::Signal& progressed() { return progressed_; }
 
   // What counts against the share.
-  uint64_t held_bytes() const {
-    return all_held_bytes() - objects_.outside_share_bytes() - outside_record_bytes_;
+  uint64_t held_bytes() const { return all_held_bytes() - outside_share_bytes(); }
+  uint64_t outside_share_bytes() const {
+    return objects_.outside_share_bytes() + outside_record_bytes_;
   }
   uint64_t all_held_bytes() const { return objects_.held_bytes() + record_bytes_; }
   bool is_binned(const MarkId& mark) const { return bin_.contains(mark); }
+  const std::map<MarkId, uint64_t>& bin() const { return bin_; }
   size_t binned() const { return bin_.size(); }
   // The marks that were released first, as far as it takes to free `bytes`. It leaves out those at
   // the end that would free no object, and stops before they would free over `most_bytes`.

@@ -16,6 +16,29 @@ TEST_F(Holding, AHoldOfWhatWasStreamedTakesOneCall) {
   EXPECT_TRUE(has(machine, request));
 }
 
+// By this thread's processor time, and as a ratio, so that neither speed nor load matters.
+TEST_F(Holding, AListingUnpacksEachPieceOnce) {
+  Room room = new_room();
+  std::vector<Piece> pieces = room.pieces;
+  for (uint64_t step = 0; step < 500; ++step) pieces.push_back(piece(Piece::LOG, step, step, 20));
+  const auto cost_of_listing = [&] {
+    std::clock_t least = std::numeric_limits<std::clock_t>::max();
+    for (int turn = 0; turn < 10; ++turn) {
+      const std::clock_t start = std::clock();
+      EXPECT_EQ(pieces_on(machine, room.info.id()).size(), pieces.size());
+      least = std::min(least, std::clock() - start);
+    }
+    return least;
+  };
+  ASSERT_EQ(keep(machine, keep_of(room, pieces)), Keep::Reply::HELD);
+  const std::clock_t with_one = cost_of_listing();
+  for (int more = 0; more < 99; ++more)
+    ASSERT_EQ(keep(machine, keep_of(room, pieces)), Keep::Reply::HELD);
+  const std::clock_t with_a_hundred = cost_of_listing();
+  RecordProperty("ratio", static_cast<int>(with_a_hundred / with_one));
+  EXPECT_LT(with_a_hundred, 10 * with_one);
+}
+
 TEST_F(Holding, AListOfHoldsCanWaitForTheShortcut) {
   const Keep window = held_on(machine);
   protocol::ListHolds question;

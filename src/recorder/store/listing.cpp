@@ -28,11 +28,11 @@ Pieces gather(const Store& store, const SessionId& id, StepRange steps) {
       }
     }
   }
+  HoldRecord::Seen seen;
   for (const Copy* copy : store.holds.of_session(id)) {
     const bool has_build = !pieces.empty() && pieces.begin()->first.first == Piece::BUILD;
     if (has_build && !copy->reach.overlaps(steps)) continue;
-    const format::Hold hold = copy->hold();
-    for (const Piece& piece : hold.pieces()) {
+    for (const Piece& piece : copy->record.new_pieces(seen)) {
       const bool wanted =
           piece.kind() == Piece::BUILD || format::to_range(piece.steps()).overlaps(steps);
       if (wanted && store.objects.has_all(piece)) add(pieces, piece);
@@ -183,6 +183,7 @@ protocol::Usage describe_usage(const Store& store) {
   usage.set_overfull(store.is_overfull());
   usage.set_all_held_bytes(store.holds.all_held_bytes());
   usage.set_excess_bin_bytes(store.excess_bin_bytes());
+  usage.set_room_for_bin_bytes(store.room_for_bin_bytes());
   usage.set_tight(store.reclaimer.is_tight());
   if (const SyncTimer& syncs = store.volume.health().syncs(); syncs.is_slow())
     *usage.mutable_disk() = syncs.speed();
@@ -194,7 +195,7 @@ protocol::Usage describe_usage(const Store& store) {
 
   auto& counters = *usage.mutable_counters();
   counters["binned_marks"] = store.holds.binned();
-  counters["outside_share_bytes"] = store.holds.all_held_bytes() - store.holds.held_bytes();
+  counters["outside_share_bytes"] = store.holds.outside_share_bytes();
   counters["evicted_bytes"] = store.reclaimer.evicted_bytes();
   counters["lost_objects"] = store.volume.lost_objects();
   counters["mended_holds"] = store.holds.mended();

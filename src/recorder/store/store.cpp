@@ -18,8 +18,8 @@ constexpr os::Duration kChorePeriod = 1s;
 constexpr os::Duration kSettlingTime = 5s;
 // An empty one may have come back with the gateways, which first have to catch up.
 constexpr os::Duration kSettlingTimeIfEmpty = 15s;
-constexpr int kMostWaits =
-    14;  // To consult the archive, verify, purge, make room and sync, with setbacks.
+// To consult the archive, verify, purge, thin the bin, make room and sync, with setbacks.
+constexpr int kMostWaits = 20;
 // A large write waits for a sync once this much is unsynced, which a mark's sync would have to
 // write.
 constexpr uint64_t kBulkBytes = 64 * limits::kKiB;
@@ -56,6 +56,9 @@ struct Store::Attempt {
   bool may_prove_spare;
   uint64_t most_held_bytes;
   int purges_left = 0;
+  int thinnings_left = 0;
+  bool has_purged = false;
+  bool awaits_purge = false;
   bool bin_is_in_the_way = false;
   bool disk_is_full = false;
   uint64_t archive_generation = 0;  // The one that was consulted.
@@ -104,6 +107,9 @@ os::Task<Store::Stored> Store::store(protocol::Store request) {
     throw Error(room.error());
   }
   stored.missing = history.store(request, offered);
+  if (const auto found = history.sessions().find(SessionId(request.session().id()));
+      found != history.sessions().end())
+    log_steps_without_base(found->second, stored.passed_over);
   streamed_bytes_ += bytes;
   if (bytes >= kBulkBytes && streamed_bytes_ - synced_bytes_ > kMostUnsyncedBytes)
     co_await os::attempt(sync_streamed(offered));
@@ -184,6 +190,7 @@ os::Task<Keep::Reply> Store::keep(Keep request) {
   attempt.may_prove_spare = request.repair() && request.may_prove_spare();
   // One for its estimated size, and one for its real size.
   attempt.purges_left = request.repair() ? 0 : 2;
+  attempt.thinnings_left = request.repair() && request.yields() ? 0 : 2;
 
   for (int waits = 0; waits < kMostWaits; ++waits) {
     Progress progress = advance(attempt);
@@ -198,6 +205,7 @@ os::Task<Keep::Reply> Store::keep(Keep request) {
         reply.add_missing(id.bytes());
       }
     }
+    reply.set_binned(holds.is_binned(MarkId(attempt.hold.mark().id())));
     reply.set_held_bytes(holds.held_bytes());
     reply.set_share_bytes(share_bytes());
     if (attempt.bin_is_in_the_way) {
@@ -205,6 +213,7 @@ os::Task<Keep::Reply> Store::keep(Keep request) {
       reply.set_why_full(
           "released marks fill the recorder, and the ledger has not purged them; see 'tickrec "
           "status'");
+      reply.set_awaits_purge(attempt.awaits_purge);
     }
     if (attempt.disk_is_full) reply.set_why_full(volume.why_full());
     co_return reply;
@@ -228,6 +237,8 @@ uint64_t Store::room_for_holds_bytes() const {
 
 // Room that shrinks leaves holds what they had, or the next press would have all the excess purged.
 void Store::note_room() {
+  if (reclaimer.has_room(purged_in_vain_for_bytes_, Reclaimer::Writer::kHold))
+    purged_in_vain_for_bytes_ = 0;
   const uint64_t room_bytes = room_for_holds_bytes();
   const bool has_shrunk = room_bytes < std::exchange(last_room_bytes_, room_bytes);
   if (has_shrunk || holds.all_held_bytes() <= room_bytes)
@@ -237,6 +248,10 @@ void Store::note_room() {
 uint64_t Store::excess_bin_bytes() const {
   const uint64_t fitting_bytes = std::max(room_for_holds_bytes(), holds.held_bytes());
   return holds.binned() == 0 ? 0 : std::max(holds.all_held_bytes(), fitting_bytes) - fitting_bytes;
+}
+
+uint64_t Store::room_for_bin_bytes() const {
+  return room_for_holds_bytes() - std::min(room_for_holds_bytes(), holds.all_held_bytes());
 }
 
 uint64_t Store::most_bytes_with_bin() const {
@@ -270,7 +285,11 @@ Store::Progress Store::advance(Attempt& attempt) {
       objects.cost(attempt.objects) + (copy.record.placed() ? 0 : attempt.payload.size());
   if (!reclaimer.has_room(bytes, Reclaimer::Writer::kHold)) {
     if (!attempt.disk_is_full) return seek_room(attempt, bytes);
-    return refuse_or_purge(copy, attempt, bytes);
+    const uint64_t lacking_bytes = volume.used_bytes() + bytes - volume.capacity().for_holds();
+    Progress progress = take_from_bin(copy, attempt, lacking_bytes, bytes);
+    if (attempt.has_purged && std::holds_alternative<Keep::Reply::Answer>(progress))
+      purged_in_vain_for_bytes_ = bytes;
+    return progress;
   }
   objects.put(attempt.objects,
               attempt.repair ? ObjectTable::Arrival::kRepair : ObjectTable::Arrival::kHold);
@@ -333,24 +352,49 @@ std::optional<Store::Progress> Store::admit(Copy& copy, Attempt& attempt) {
     if (!fits && copy.bytes > largest_window_.get()) changes.hurry();
     largest_window_.note(copy.bytes);
   }
-  if (!fits) return refuse_or_purge(copy, attempt, 0);
+  if (!fits) return refuse(copy);
   const uint64_t for_presses =
       attempt.may_prove_spare ? share_bytes() / 100 * (100 - protocol::kRoomyPercent) : 0;
   const uint64_t most_bytes =
       std::max(room_for_holds_bytes() - for_presses, attempt.repair ? 0 : tolerated_bytes_);
   if (holds.all_held_bytes() <= most_bytes) return std::nullopt;
-  return refuse_or_purge(copy, attempt, holds.all_held_bytes() - most_bytes);
+  const uint64_t lacking_bytes = holds.all_held_bytes() - most_bytes;
+  return take_from_bin(copy, attempt, lacking_bytes, lacking_bytes);
 }
 
-// Rule 28. No mark is purged for a copy that is itself outside the share, or is made by repair.
-Store::Progress Store::refuse_or_purge(Copy& copy, Attempt& attempt, uint64_t lacking_bytes) {
-  if (lacking_bytes > 0 && holds.binned() > 0 && purge_from_bin && attempt.purges_left > 0 &&
-      !copy.pins.is_outside_share()) {
+// Rule 28. A new hold may have about its own size purged. What that does not give, and all that a
+// repair needs, comes from released marks' spare copies. A released mark's own copy takes neither.
+Store::Progress Store::take_from_bin(Copy& copy, Attempt& attempt, uint64_t lacking_bytes,
+                                     uint64_t most_purged_bytes) {
+  if (holds.binned() == 0) return refuse(copy);
+  if (purge_from_bin && attempt.purges_left > 0 && may_purge_for(copy)) {
     --attempt.purges_left;
     attempt.disk_is_full = false;
-    return purge_from_bin(lacking_bytes);
+    return purge(attempt, std::min(lacking_bytes, most_purged_bytes));
   }
-  attempt.bin_is_in_the_way = lacking_bytes > 0 && holds.binned() > 0;
+  if (thin_bin && attempt.thinnings_left > 0 && (attempt.repair || !holds.is_binned(copy.mark))) {
+    --attempt.thinnings_left;
+    attempt.disk_is_full = false;
+    return thin_bin(lacking_bytes);
+  }
+  attempt.bin_is_in_the_way = true;
+  return refuse(copy);
+}
+
+// Not if the disk is so far from having room that the hold would be refused all the same.
+bool Store::may_purge_for(const Copy& copy) const {
+  return !copy.pins.is_outside_share() && purged_in_vain_for_bytes_ == 0 &&
+         holds.all_held_bytes() - copy.own_bytes() <= volume.capacity().bytes();
+}
+
+os::Task<> Store::purge(Attempt& attempt, uint64_t bytes) const {
+  const bool is_answered = co_await purge_from_bin(bytes);
+  attempt.has_purged = attempt.has_purged || is_answered;
+  attempt.awaits_purge = !is_answered;
+  if (!is_answered) attempt.purges_left = 0;
+}
+
+Store::Progress Store::refuse(Copy& copy) {
   if (copy.reserved()) holds.drop(copy);
   return Keep::Reply::SHARE_FULL;
 }

@@ -49,13 +49,17 @@ class Store {
   // Once all holds take more, each new mark pushes the oldest out of the bin. The bin has its own
   // part of the budget, and whatever marks leave of their share.
   uint64_t most_bytes_with_bin() const;
-  // As in Usage.
+  // These two are as in Usage.
   uint64_t excess_bin_bytes() const;
+  uint64_t room_for_bin_bytes() const;
   // Rule 28: only a hold that comes from its maker calls these two. They may be unset.
-  // Tries to have marks purged that take this many bytes, for a hold that waits. It does not throw.
-  std::function<os::Task<>(uint64_t bytes)> purge_from_bin;
+  // Tries to have marks purged that take this many bytes, for a hold that waits. False if the
+  // ledger has not answered. It does not throw.
+  std::function<os::Task<bool>(uint64_t bytes)> purge_from_bin;
   // A new hold has added this many bytes.
   std::function<void(uint64_t bytes)> on_new_hold;
+  // Tries to free this many bytes of the bin with no purge. It may be unset, and does not throw.
+  std::function<os::Task<>(uint64_t bytes)> thin_bin;
   uint64_t keeper_bytes = 0;  // Of the ledger's files.
   // These two are as in Usage.
   bool is_overfull() const {
@@ -88,7 +92,11 @@ class Store {
   uint64_t most_held_bytes(const protocol::Keep& request) const;
   // Nothing, if the copy fits.
   std::optional<Progress> admit(Copy& copy, Attempt& attempt);
-  Progress refuse_or_purge(Copy& copy, Attempt& attempt, uint64_t lacking_bytes);
+  Progress take_from_bin(Copy& copy, Attempt& attempt, uint64_t lacking_bytes,
+                         uint64_t most_purged_bytes);
+  bool may_purge_for(const Copy& copy) const;
+  os::Task<> purge(Attempt& attempt, uint64_t bytes) const;
+  Progress refuse(Copy& copy);
   void publish_tombstones();
   os::Task<> look_after();
   os::Task<> archive_tombstones();
@@ -99,7 +107,8 @@ class Store {
   RecentPeak largest_window_;
   uint64_t most_admitted_bytes_ = 0;  // The most that has been held, at boot or within the share.
   uint64_t last_room_bytes_ = UINT64_MAX;
-  uint64_t tolerated_bytes_ = 0;  // What all holds took when their room fell below that.
+  uint64_t tolerated_bytes_ = 0;           // What all holds took when their room fell below that.
+  uint64_t purged_in_vain_for_bytes_ = 0;  // What a hold then still found no room for on the disk.
   os::Time settled_at_;
   os::Time new_until_ = os::Time::min();  // If it started empty.
   uint64_t streamed_bytes_ = 0;

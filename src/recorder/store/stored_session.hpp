@@ -129,6 +129,8 @@ class StoredSession {
   os::Time heard = os::Time::min();  // When its uplink last stored anything here.
   bool live = false;                 // Neither ended nor silent for long.
   Step press_base{UINT64_MAX};       // As in protocol::Store.
+  // Its log from here on has no base for lack of room, and has yet to be logged as evicted.
+  std::optional<Step> baseless_from;
 
  private:
   Shelf::iterator erase(Shelf& shelf, Shelf::iterator piece);

@@ -33,6 +33,19 @@ def presses(api):
             for outcome in ["saved", "shortened", "refused"]]
 
 
+def test_a_recorder_that_is_not_up_adds_no_share(cluster):
+    api = Client(cluster)
+
+    def shares():
+        return sum(value > 0 for name, value in scrape(api).items()
+                   if name.startswith("recorder_share_bytes"))
+    wait_until(lambda: shares() == 3, "all have a share")
+    cluster.recorders[0].kill()
+    cluster.wait_for_status(lambda status: not all(each["up"] for each in status["recorders"]),
+                            "misses the recorder")
+    assert shares() == 2
+
+
 def test_each_press_counts_once_and_not_again_after_a_restart(cluster):
     api = Client(cluster)
     assert presses(api) == [0, 0, 0]

@@ -6,10 +6,14 @@ from harness import BIN, run
 
 @pytest.mark.xfail(strict=True, reason="docs/known-issues.md describes it")
 @pytest.mark.parametrize("program, test", [
-    ("gateway_test", "Operations.DISABLED_AMarkThatNoHolderHasTimedIsFoundByItsAge"),
-    ("gateway_test", "Operations.DISABLED_AMarkThatLosesEveryCopyWhileNoGatewayRuns*"),
+    ("gateway_test", "OpenBugs.DISABLED_AnEditOutlastsEveryKeepersOldDisk*"),
+    ("gateway_test", "OpenBugs.DISABLED_AnEditWithNoVersion*"),
+    ("gateway_test", "OpenBugs.DISABLED_AMarkThatLosesEveryCopy*"),
+    ("gateway_test", "OpenBugs.DISABLED_AStrangerTakesNoMark*"),
+    ("gateway_test", "OpenBugs.DISABLED_ARecorderThatIsCutOff*"),
+    ("gateway_test", "OpenBugs.DISABLED_ARevocationOutlastsEveryDisk*"),
+    ("gateway_test", "OpenBugs.DISABLED_AGatewayThatWasNeverAdmitted*"),
     ("gateway_test", "Founding.DISABLED_EmptiedRecordersConfirmNothingThoughTheGatewayIsEmptyToo"),
-    ("recorder_test", "Bin.DISABLED_NewMarksFillTheShareThoughTheBinIsFullAndThereIsNoQuorum"),
     ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
 ])

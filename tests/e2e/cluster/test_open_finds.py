@@ -1,11 +1,8 @@
-"""Open bugs. Each test asserts the right behaviour, and fails at its last line."""
-import pytest
-
+"""What goes on while a zone is lost."""
 from harness import OK, wait_until
 from test_backup import record, wait_for_copies
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_a_check_gives_its_verdict_though_one_of_two_zones_is_lost(make_cluster, tmp_path):
     cluster = make_cluster(recorders=6, gateways=1)
     zones = cluster.recorders[::2], cluster.recorders[1::2]

@@ -1,0 +1,28 @@
+# Room for repair beside a full bin
+
+## The problem
+
+Only a person, the seven days or a new mark may purge a mark. But a bin may fill all that live marks leave of their share, on every recorder alike.
+After a recorder died, 17 of 39 live marks then [found no room](bugs/bin-blocks-repair.md) for a third copy. With no quorum, [F8 found none](bugs/full-bin-refuses-f8.md) either.
+
+## Options
+
+Only the last was built. The figures of the others are worked out, for the case's five recorders of 64 MB with `mark_share` 0.8.
+
+| Option | Why not |
+|---|---|
+| Let repair purge, as 0.2.0 did | A released mark then lasted seconds, with no new mark made |
+| Let repair use the slack above `live_target` | That is 6% of a budget, or 15 MB on the four survivors, and a dead recorder's marks took 24 MB. Live rooms need it for their next F8 |
+| Keep room for repair free of the bin | New marks would purge sooner all the time, and two losses need twice as much |
+| Have gateways order drops of released marks | Repair and F8 must work with no gateway |
+| **Each recorder gives up its own copies of released marks** | Chosen. It frees up to two thirds of a bin, needs no ledger, and destroys no mark |
+
+## How it stays safe
+
+A drop uses the handshake of spare copies, now in `Leaving`. A copy is marked as leaving before the others are asked, and a leaving copy is confirmed to nobody. So the last one stays, however many recorders thin at once.
+Marks that keep two copies go before those that keep one. A holder that has heard of an undo says so, and the drop is off.
+The repair of a released mark takes nothing from the bin, or two of them would push each other out for ever. The exception is a copy whose only holder is being drained.
+
+## What it costs
+
+While disks are full, a released mark may be on one machine. If every holder has missed an undo, a restored mark can be thinned too, and is copied again when there is room.
