@@ -184,7 +184,18 @@ const Part& list_argument(lua_State* lua) {
   return part;
 }
 
+// That of the globals most often only reports a misspelt name.
+void refuse_metamethod(const Value& table, std::string_view name) {
+  if (table.form() != Value::Form::kTable || table.is_luas_globals() || !table.has_metamethod(name))
+    return;
+  fail(Cause::kInvalid,
+       "the script would ask this table's {} function, which a check cannot run; write `pairs` for "
+       "what the table itself has",
+       name);
+}
+
 uint64_t length_of(const Value& list) {
+  refuse_metamethod(list, "__len");
   if (list.may_lead_to_more()) {
     fail(Cause::kInvalid,
          "this points to one element or several: a plain pointer does not keep its length. Loop "
@@ -285,6 +296,7 @@ int index_part(lua_State* lua) {
     const Part& list = list_argument(lua);
     const std::optional<Value> element =
         list.as_list().element(large ? *large : luaL_checkinteger(lua, 2));
+    if (!element) refuse_metamethod(list.as_list(), "__index");
     if (!element) refuse_missing_element(lua, list.as_list(), 2);
     push_value(lua, element, list.step);
     return 1;
@@ -295,6 +307,7 @@ int index_part(lua_State* lua) {
   const std::optional<Value> field = field_of(lua, part, {name, length});
   // A misspelt field must not read as nil. This throws, and lists the fields that there are.
   if (!field) part.object.check_path(name);
+  if (!field) refuse_metamethod(object, "__index");
   if (!field && form == Value::Form::kTable) refuse_enum_that_a_script_keeps_by_number(lua, object);
   if (!field && form != Value::Form::kTable) {
     if (std::strpbrk(name, ".[") != nullptr)

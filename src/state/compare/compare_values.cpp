@@ -7,6 +7,7 @@
 #include "state/compare/guessed_globals.hpp"
 #include "state/compare/walk.hpp"
 #include "state/types/elements.hpp"
+#include "state/types/moved_variables.hpp"
 #include "state/types/number.hpp"
 #include "state/types/pools.hpp"
 
@@ -173,6 +174,41 @@ bool compare_as_deque_iterator(Walk& walk, const Match& match, Both<uint64_t> at
   return true;
 }
 
+constexpr const char* kMayHaveMoved = "only its name shows that the patch has moved it there";
+
+// What the patch moves between the root and the globals, or from one global into another.
+void compare_moved_globals(Walk& walk, const Match* root, Both<uint64_t> roots) {
+  if (std::ranges::all_of(kSides,
+                          [&](Side side) { return walk.builds.lone_globals(side).empty(); }))
+    return;
+  Both<std::vector<Field>> lone;
+  Both<size_t> in_root{};
+  for (const Side side : kSides) {
+    if (root != nullptr && root->is_compatible) lone[side] = lone_variables(*root, side);
+    for (Field& field : lone[side]) field.offset += roots[side];
+    in_root[side] = lone[side].size();
+    for (const elf::Symbol* global : walk.builds.lone_globals(side)) {
+      const Catalogue::Global* const declared = walk.builds.types(side).global(*global);
+      if (declared != nullptr && !declared->is_const && !is_tools_own(*global))
+        add_with_parts({path_name(*global), global->address, declared->type}, lone[side]);
+    }
+  }
+  for (const Both<const Field*>& pair : pair_by_name(lone)) {
+    const auto is_in_root = [&](Side side) {
+      return pair[side] < lone[side].data() + in_root[side];
+    };
+    const Match& match = walk.builds.match(*pair[kOriginal]->type, *pair[kPatched]->type);
+    if (std::ranges::all_of(kSides, is_in_root) || !match.is_compatible) continue;
+    const Walk::Within guessed(walk, kMayHaveMoved);
+    const Walk::Within within(walk, PathPart{pair[kOriginal]->name});
+    walk.leads_to({Form::kValues,
+                   Standing::kDoubtful,
+                   &match,
+                   {pair[kOriginal]->offset, pair[kPatched]->offset}},
+                  Stage::kOwned, true);
+  }
+}
+
 void compare_struct(Walk& walk, const Match& match, Both<uint64_t> at, bool is_slot = false) {
   if (compare_as_deque_iterator(walk, match, at)) return;
   const bool hides_change = hides_changed_type(walk, match, at[kOriginal]);
@@ -186,6 +222,11 @@ void compare_struct(Walk& walk, const Match& match, Both<uint64_t> at, bool is_s
                                    : walk.standing());
     std::optional<Walk::Within> field;
     if (!name.empty()) field.emplace(walk, PathPart{name});
+    compare_embedded(walk, *member.match, member_at(member, at), !is_large(match));
+  }
+  for (const Match::Member& member : match.moved_members) {
+    const Walk::Within guessed(walk, kMayHaveMoved);
+    const Walk::Within field(walk, PathPart{member.fields[kOriginal]->name});
     compare_embedded(walk, *member.match, member_at(member, at), !is_large(match));
   }
   if (!match.original().is_partial) return;
@@ -457,8 +498,10 @@ void compare_roots(Walk& walk) {
   const auto holds_it = [&](Side side) {
     return walk.worlds[side].has(roots[side], match->size(side));
   };
-  if (is_typed && roots[kOriginal] >= headers[kOriginal].heap_begin && holds_it(kOriginal) &&
-      holds_it(kPatched)) {
+  const bool has_root = is_typed && roots[kOriginal] >= headers[kOriginal].heap_begin &&
+                        holds_it(kOriginal) && holds_it(kPatched);
+  compare_moved_globals(walk, has_root ? match : nullptr, roots);
+  if (has_root) {
     walk.leads_to({.form = Form::kValues, .match = match, .at = roots}, Stage::kOwned, true);
     if (!owns_its_memory && match->is_compatible && match->original().kind == Kind::kStruct)
       walk.leads_to({.form = Form::kTarget, .match = match, .at = roots}, Stage::kOwned);

@@ -145,7 +145,11 @@ class WorldComparer {
     std::vector<std::string> names;
     for (const BuildPair::Change& change : builds_.changes()) {
       for (const Field& field : change.match->types[side]->fields) {
-        if (!change.is_closure && change.match->is_new(field, side))
+        const auto is_it = [&](const Match::Member& moved) {
+          return moved.fields[side]->name == field.name;
+        };
+        if (!change.is_closure && change.match->is_new(field, side) &&
+            std::ranges::none_of(change.match->moved_members, is_it))
           names.push_back(printable(change.match->original().name + "::" + field.name));
       }
     }

@@ -161,6 +161,10 @@ class Converter {
                                      key_of_field(match.patched(), *fields[kPatched])));
       }
     }
+    for (const auto& [fields, member, is_renamed] : match.moved_members) {
+      if (member->is_plain && member->same_bytes)
+        convert(*member, from + fields[kOriginal]->offset, to + fields[kPatched]->offset, defaults);
+    }
   }
 
   void convert_optional(const Match& match, const char* from, uint64_t to) {

@@ -65,6 +65,11 @@ std::string_view fate_of_new(const Type& holder, const Field& field,
 void note_fields(BuildPair& builds, const FirstValues& first_values,
                  std::vector<std::string>& notes) {
   for (const BuildPair::Change& change : builds.changes()) {
+    for (const auto& [fields, member, is_renamed] : change.match->moved_members) {
+      if (member->is_plain && member->same_bytes)
+        notes.push_back(fmt::format("{}::{} has the value of {}", change.scope,
+                                    fields[kPatched]->name, fields[kOriginal]->name));
+    }
     for (const Side side : change.is_closure ? std::span<const Side>() : kSides) {
       for (const Field& field : change.match->types[side]->fields) {
         if (!change.match->is_new(field, side)) continue;

@@ -35,6 +35,9 @@ DebugIndex::DebugIndex(const elf::File& library)
     if (root.addr != nullptr) visit_children(units.emplace_back(root), {});
   }
   for (const auto& [entry, function] : placeless_) {
+    // gcc puts such as std::views::all outside their namespace.
+    const std::string_view symbol = linkage_name_of(entry);
+    if (is_standard(entry) || symbol.starts_with("_ZNSt") || symbol.starts_with("_ZSt")) continue;
     if (!automatic_.contains(offset_of(entry))) folded_variables.emplace(function, name_of(entry));
   }
   std::erase_if(unnamed_enums, [&](Dwarf_Die entry) { return names_.contains(offset_of(entry)); });

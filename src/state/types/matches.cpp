@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cctype>
 
+#include "state/types/moved_variables.hpp"
 #include "state/types/number.hpp"
 #include "state/types/pools.hpp"
 #include "state/types/typed_world.hpp"
@@ -387,8 +388,21 @@ void Matches::match_fields(Match& parent) {
   if (parent.has_new_fields || parent.members.size() < original.fields.size())
     parent.same_bytes = false;
   parent.same_bytes = parent.same_bytes && keeps_virtual_bases(original, patched);
+  if (original.kind == Kind::kStruct && !parent.same_bytes) match_moved_fields(parent);
   // Any member of a union may be the one in use, so its bytes alone can be compared.
   if (original.kind == Kind::kUnion) parent.is_plain = true;
+}
+
+// Two that an inner struct's own Match can pair are left to that.
+void Matches::match_moved_fields(Match& parent) {
+  const auto lone = for_both([&](Side side) { return lone_variables(parent, side); });
+  for (const auto& [ours, theirs] : pair_by_name(lone)) {
+    if (outermost_name(*ours) == outermost_name(*theirs)) continue;
+    const Match& member = match(*ours->type, *theirs->type);
+    if (!member.is_compatible) continue;
+    parent.moved_members.push_back(
+        {{&moved_fields_.emplace_back(*ours), &moved_fields_.emplace_back(*theirs)}, &member});
+  }
 }
 
 // They are no fields, and lie after those in their order.

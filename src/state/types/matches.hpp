@@ -36,6 +36,9 @@ struct Match {
 
   Both<const Type*> types{};
   std::vector<Member> members;  // The fields, or a variant's alternatives, that both have.
+  // Fields that the patch seems to move into an inner struct or out of one. Their offsets are from
+  // the start of this one, and their names are paths.
+  std::vector<Member> moved_members;
   const Match* element = nullptr;
   const Match* ordering = nullptr;  // If both tables have an `ordering_state`.
   // If an enum indexes this array and the patch renumbers it: each element's new index.
@@ -97,6 +100,7 @@ class Matches {
   const Match& match(const Type& original, const Type& patched);
   const Match* match_pool(Both<const Type*> storage, std::string_view holder);
   void match_fields(Match& parent);
+  void match_moved_fields(Match& parent);
   bool keeps_virtual_bases(const Type& original, const Type& patched);
   void match_alternatives(Match& variant);
   void match_indexes(Match& array) const;
@@ -104,6 +108,7 @@ class Matches {
   const std::vector<Both<const Type*>> renumbered_;
   const std::vector<Both<const Type*>> reshaped_;
   std::deque<Type> pools_;
+  std::deque<Field> moved_fields_;
   std::deque<Match> matches_;
   std::map<Both<const Type*>, const Match*> known_;
   std::vector<Match*> lacking_element_;

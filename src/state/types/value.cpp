@@ -402,6 +402,18 @@ std::optional<Value> Value::inherited_entry(const Test& is_wanted) const {
   return std::nullopt;
 }
 
+bool Value::has_metamethod(std::string_view name) const {
+  const lua::Reader reader(shared_->world);
+  std::optional<lua::Value> table = lua_;
+  for (int i = 0; i < kDeepestHolders && table && table->sort == lua::Sort::kTable; ++i) {
+    const lua::Value metatable = reader.metatable(*table);
+    if (const auto method = entry_named(reader, metatable, name); method && method->is_function())
+      return true;
+    table = name == "__index" ? entry_named(reader, metatable, name) : std::nullopt;
+  }
+  return false;
+}
+
 std::optional<Value> Value::look_up(const std::function<bool(const Value& key)>& is_wanted) const {
   return inherited_entry([&](lua::Value key) { return is_wanted(part(key)); });
 }

@@ -84,6 +84,9 @@ class Value {
   // For kTable: the value of a key, as the script reads it. An object inherits from its
   // metatable's __index.
   std::optional<Value> look_up(const std::function<bool(const Value& key)>& is_wanted) const;
+  // For kTable: whether it, or a table that it inherits from, has a function for such as "__index".
+  bool has_metamethod(std::string_view name) const;
+  bool is_luas_globals() const { return lua_thread_ != 0; }
 
   // Such as "enemies[412].shield_steps"; empty for this value. Throws kInvalid if the path is
   // malformed or names no field, with the fields that there are. Returns nothing if the path is

@@ -130,3 +130,12 @@ def test_each_meets_every_entry_of_a_table_once(shop):
     shop.tickrec("find", file, *shop.check("""local keys = ""
         for key in each({[2] = 1, [1] = 1, [4] = 1}) do keys = keys .. key end
         expect(keys == "124")"""))
+
+
+def test_what_a_scripts_function_would_give_is_not_guessed(shop):
+    game, = shop.build_scripts("""function on_step() end
+        hero = setmetatable({id = 1}, {__index = function() return 0 end, __len = math.abs})""")
+    file = shop.play(game, 10)
+    shop.tickrec("find", file, *shop.check("expect(w.lua.hero.id == 1)"))
+    for body in "expect(w.lua.hero.hp ~= 0)", "expect(#w.lua.hero == 0)":
+        assert "pairs" in shop.json("find", file, *shop.check(body), code=COULD_NOT_RUN)["error"]

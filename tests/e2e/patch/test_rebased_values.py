@@ -75,3 +75,9 @@ def test_a_tuned_value_is_new_unless_play_has_changed_it(shop):
         2.5, 7, [3, 9], 35]
     kept = [note.split()[0] for note in report["carried_over"] if "keeps its recorded" in note]
     assert kept == ["gold"]
+
+
+def test_a_field_that_moves_into_a_struct_keeps_its_value(shop):
+    _, read = rebase(shop, "int gold = 0;", "if (n == 999) gold = 7;", "", "int gold = 0;",
+                     "struct { long gems = 0; int gold = 0; } bag;", ") gold", ") bag.gold")
+    assert read("bag.gold") == 7

@@ -104,3 +104,29 @@ def test_a_global_keeps_the_alignment_that_the_patch_gives_it(shop):
     damping = "if (n >= 80) g_wind.x *= .5f, g_wind.y *= .5f, g_wind.z *= .5f, g_wind.w *= .5f;"
     report = shop.try_patch(game, "/*more*/", damping, compiler="clang++-19", options=["-O2"])
     assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 80)
+
+
+MOVER = world("int x = 0; int hp = 5;", "++x; if (n == 80) hp = 7;", "/*global*/")
+MOVES = {
+    "inner": ("int hp = 5;", "struct { long pad = 0; int hp = 5; } stats;", ") hp", ") stats.hp"),
+    "global": ("int hp = 5;", "", "/*global*/", "int g_hp = 5;", ") hp", ") g_hp"),
+    "global_struct": ("int hp = 5;", "", "/*global*/", "struct All { int hp = 5; } all;",
+                      ") hp", ") all.hp")}
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+@pytest.mark.parametrize("move", MOVES)
+def test_a_field_that_moves_is_still_compared(shop, move, is_undone):
+    sources = [MOVER, edited(MOVER, *MOVES[move])][::-1 if is_undone else 1]
+    game, same, other = shop.build_all(*sources, edited(sources[1], "= 7", "= 8"))
+    file = shop.play(game, 100, lead=50)
+    shop.tickrec("rerun", file, "--build", same)
+    report = shop.json("rerun", file, "--build", other, code=None)
+    assert report["verdict"] == "inconclusive" and "step 80" in report["reason"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_so_is_one_that_moves_behind_a_pointer(shop):
+    report = shop.try_patch(MOVER, "int hp = 5;", "struct S { int hp = 5; }* s = new S;",
+                            ") hp = 7", ") s->hp = 8")
+    assert report["verdict"] != "equivalent"

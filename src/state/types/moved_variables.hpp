@@ -1,0 +1,19 @@
+// A patch may move a variable into a struct, out of one, or between the root and the globals. Only
+// its name then shows that it is the same.
+#pragma once
+
+#include "state/types/matches.hpp"
+
+namespace tickrec::types {
+
+// Adds that one and, if it is a struct, its fields at any depth. Their names are paths, and their
+// offsets count from where its own does.
+void add_with_parts(const Field& variable, std::vector<Field>& all);
+// In that form, what only one side of a struct has, in itself or in an inner struct.
+std::vector<Field> lone_variables(const Match& holder, Side side);
+std::string_view outermost_name(const Field& variable);
+// Those whose last names only they have, without such as "g_" or "m_". A part of one that is paired
+// is left out.
+std::vector<Both<const Field*>> pair_by_name(const Both<std::vector<Field>>& variables);
+
+}  // namespace tickrec::types
