@@ -54,7 +54,8 @@ ReleaseMarks::Reply weigh(Context& context, Names marks) {
   return context.ask(request);
 }
 
-// Whether a mark in the bin would have one of the filter's states, if it were restored.
+// Whether a mark in the bin was released for one of the filter's states. If no state was asked for
+// then, whether it may have one once it is restored.
 bool would_be_among(const protocol::MarkSummary& mark, const protocol::MarkFilter& filter,
                     unsigned copies, unsigned silent_recorders) {
   using protocol::MarkSummary;
@@ -62,9 +63,13 @@ bool would_be_among(const protocol::MarkSummary& mark, const protocol::MarkFilte
     return std::ranges::count(filter.states(), state) > 0;
   };
   if (filter.states().empty() || is_asked(MarkSummary::RELEASED)) return true;
+  if (!mark.chosen_states().empty())
+    return std::ranges::any_of(filter.states(), [&](uint32_t state) {
+      return std::ranges::count(mark.chosen_states(), state) > 0;
+    });
+  if (is_asked(MarkSummary::HELD) && mark.holders_size() + silent_recorders >= copies) return true;
   if (!mark.holders().empty())
-    return is_asked(std::cmp_less(mark.holders_size(), copies) ? MarkSummary::SHORT
-                                                               : MarkSummary::HELD);
+    return std::cmp_less(mark.holders_size(), copies) && is_asked(MarkSummary::SHORT);
   if (silent_recorders > 0 && is_asked(MarkSummary::LOST) != is_asked(MarkSummary::UNREACHABLE)) {
     fail(Cause::kUnavailable,
          "nothing was changed: while recorders are silent, a released mark such as {} may be lost "

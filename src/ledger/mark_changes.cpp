@@ -323,6 +323,7 @@ void apply(Judging& judging, const Release& release) {
       if (!bin || bin->presumed()) {
         *bin.emplace().mutable_released() = judging.stamp();
         bin->set_purge_time_ms(context.time_ms + context.bin_time_ms);
+        *bin->mutable_chosen_states() = release.chosen_states();
         rows.schedule(kMarksToPurge, bin->purge_time_ms(), id.view());
       }
       // Even if it was there already: a restore from before this release may be on its way.

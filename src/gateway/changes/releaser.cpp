@@ -96,6 +96,8 @@ os::Task<Releaser::Left> Releaser::carry_out(Order order) {
     }
     proposer_.sign(change, order.caller, order.nonce);
     change.set_seen(order.seen);
+    for (const uint32_t state : order.chosen_states)
+      change.mutable_release()->add_chosen_states(state);
     for (size_t place = 0; place < marks.size(); ++place) {
       if (order.ruled_out.contains(marks[place]->id))
         change.mutable_release()->add_ruled_out(place);
@@ -149,6 +151,7 @@ os::Task<ReleaseMatching::Reply> Releaser::release(Receipt receipt, ReleaseMatch
     if (is_chosen && !is_sure) order.unconfirmed.insert(mark->id);
   }
   order.seen = feed.version();
+  order.chosen_states = {filter.states().begin(), filter.states().end()};
   order.change.mutable_release()->set_purge(request.purge());
   order.change.mutable_release()->set_heeds_proofs(filter.facts().contains("proof"));
 

@@ -31,6 +31,7 @@ class Releaser {
     std::vector<MarkRef> marks;
     std::set<MarkId> ruled_out;
     std::set<MarkId> unconfirmed;  // Those that it would take if no recorder were silent.
+    std::set<uint32_t> chosen_states;
   };
   // The marks that the ledger left as they were.
   struct Left {

@@ -59,6 +59,7 @@ MarkSummary summarize(const Mark& mark) {
   if (auto release = mark.release()) *summary.mutable_release() = std::move(*release);
   if (mark.is_binned()) {
     const ledger::BinRow& bin = mark.binning->row;
+    *summary.mutable_chosen_states() = bin.chosen_states();
     summary.set_restorable_until_unix_ms(
         bin.released().unix_ms() +
         static_cast<int64_t>(bin.purge_time_ms() - bin.released().time_ms()));

@@ -107,6 +107,21 @@ def test_an_undo_by_state_restores_only_marks_of_that_state(make_cluster):
     assert cluster.json("release", "--undo", "--state", "held")["restored"] == [mark]
 
 
+def test_an_undo_by_state_finds_its_marks_though_their_state_has_changed(make_cluster):
+    cluster = make_cluster(recorders=5, gateways=1)
+    by_state, by_id = marks = Recorded(cluster, 100, 150, steps=200).marks
+    cluster.wait_for_ledger()
+    cluster.tickrec("release", by_id)
+    holder = cluster.json("show", by_state)["holders"][0]["machine"]
+    wait_until(lambda: cluster.json("release", "--state=held", "--yes")["released"], "it is held")
+    cluster.servers[holder].kill()
+    wait_until(lambda: cluster.json("status", code=None)["silent_recorders"] == 1, "it is missed")
+    cluster.wait_for_status(lambda status: status["ledger"]["confirmed"], "hears a leader")
+    assert by_state not in cluster.json("release", "--undo", "--state=short")["restored"]
+    cluster.tickrec("release", "--undo", "--state=held")
+    assert sorted(mark["id"] for mark in cluster.json("marks")["marks"]) == sorted(marks)
+
+
 def test_an_undo_owns_up_to_purges_though_the_gateway_has_restarted(make_cluster):
     cluster = make_cluster(recorders=3, gateways=1)
     purged, _ = marks = Recorded(cluster, 100, 150, steps=200).marks
