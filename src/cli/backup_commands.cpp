@@ -177,9 +177,21 @@ struct Recover {
            error.what());
     }
     const rerun::RestoreCounts counts = restore(marks, folder, jobs);
+    Context::progress("");
+    Json lost = Json::array();
+    for (const auto& [mark, steps] : counts.lost_windows) {
+      lost.push_back({{"mark", mark.hex()},
+                      {"first_step", steps.first.number()},
+                      {"last_step", steps.last.number()}});
+      fmt::print(stderr, "Mark {} was widened to {} after this backup, and that is lost.\n",
+                 mark.hex(), steps);
+    }
     return report(
         context,
-        {{"restored", counts.restored}, {"present", counts.present}, {"released", counts.released}},
+        {{"restored", counts.restored},
+         {"present", counts.present},
+         {"released", counts.released},
+         {"lost_widenings", lost}},
         fmt::format("Marks: {} restored, {} already there, {} released since, {} failed.",
                     counts.restored, counts.present, counts.released, jobs.problems.size()),
         jobs);

@@ -1,7 +1,10 @@
 #include "rerun/backup/restore.hpp"
 
 #include <algorithm>
+#include <mutex>
+#include <set>
 
+#include "protocol/edit_keys.hpp"
 #include "protocol/hold_maker.hpp"
 #include "protocol/mark_maker.hpp"
 #include "rerun/backup/newer_edits.hpp"
@@ -19,7 +22,42 @@ struct MarkProgress {
   bool has_changed = false;
   std::vector<protocol::RecorderInfo> holders;  // Of its window.
   std::vector<size_t> holds_left;               // Their places in its file.
+  std::vector<StepRange> lost_windows;
 };
+
+// Where each session's latest window went. Its marks share most of their objects, which each
+// further machine would store again. Any thread.
+class SessionHolders {
+ public:
+  std::vector<protocol::RecorderInfo> of(const format::SessionInfo& session) {
+    const std::lock_guard lock(mutex_);
+    return holders_[session.id()];
+  }
+  void note(const format::SessionInfo& session, std::vector<protocol::RecorderInfo> holders) {
+    const std::lock_guard lock(mutex_);
+    holders_[session.id()] = std::move(holders);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<Bytes, std::vector<protocol::RecorderInfo>> holders_;
+};
+
+// One mark of each session, and then the others.
+std::array<std::vector<MarkId>, 2> in_turns(const std::vector<MarkId>& marks,
+                                            const BackupFolder& folder) {
+  std::array<std::vector<MarkId>, 2> turns;
+  std::set<Bytes> sessions;
+  for (const MarkId& mark : marks) {
+    try {
+      const BackedUpMark copy = BackedUpMark::read(folder.file_of(mark));
+      turns[sessions.insert(copy.holds.at(0).session().id()).second ? 0 : 1].push_back(mark);
+    } catch (const Error&) {
+      turns[1].push_back(mark);  // Its job reports that.
+    }
+  }
+  return turns;
+}
 
 // Empty if the cluster has never had it.
 Described describe(const Cluster& cluster, const MarkId& mark) {
@@ -50,6 +88,19 @@ std::vector<Hold> holds_in(const Cluster& cluster, const Described& described, u
   return holds;
 }
 
+// Whether a recorder is silent that has been neither given up nor replaced at its address.
+bool may_get_a_disk_back(const Cluster& cluster) {
+  const auto status = cluster.real.run(cluster.gateways.call(protocol::GetStatus()));
+  std::set<os::Address> awaited;
+  for (const protocol::RecorderStatus& each : status.recorders()) {
+    if (!each.fenced()) awaited.insert(each.recorder().address());
+  }
+  for (const protocol::RecorderStatus& each : status.recorders()) {
+    if (each.up()) awaited.erase(each.recorder().address());
+  }
+  return !awaited.empty();
+}
+
 os::Task<std::vector<Bytes>> read_objects(const ObjectFolder& objects, std::vector<ObjectId> ids) {
   std::vector<Bytes> contents;
   for (const ObjectId& id : ids) {
@@ -70,19 +121,23 @@ class Restorer {
         state_(state),
         sender_(cluster.real.host(), std::bind_front(read_objects, std::cref(folder.objects()))) {}
 
-  void put_windows_and_edits() {
+  void put_windows_and_edits(SessionHolders& neighbours) {
     const Described described = describe(cluster_, mark_);
     state_.is_released = described.summary().state() == protocol::MarkSummary::RELEASED;
     if (state_.is_released) return;
     const auto& holders = described.summary().holders();
+    const format::SessionInfo& session = copy_.holds.at(0).session();
     state_.holders.assign(holders.begin(), holders.end());
+    if (holders.empty()) state_.holders = neighbours.of(session);
     const std::vector<Hold> there = holds_in(cluster_, described, copies_);
     for (size_t place = 0; place < copy_.holds.size(); ++place) {
       const Hold& hold = copy_.holds[place];
       if (std::ranges::any_of(there, std::bind_front(keep_the_same, std::cref(hold)))) continue;
       format::is_window(hold.purpose()) ? put(hold) : state_.holds_left.push_back(place);
     }
+    neighbours.note(session, state_.holders);
     put_edits(described);
+    give_up_lost_windows(described);
   }
 
   void put_the_rest() {
@@ -126,6 +181,31 @@ class Restorer {
     state_.has_changed = true;
   }
 
+  // A widening that is newer than the backup would keep the mark incomplete for ever.
+  void give_up_lost_windows(const Described& described) {
+    std::string ids = protocol::value_of(described.summary().facts(), protocol::kLostHoldsKey);
+    for (const protocol::DescribeMark::Hold& hold : described.holds()) {
+      const StepRange steps = format::to_range(hold.steps());
+      const auto stands_for_it = [&](const Hold& own) {
+        return own.id() == hold.id() ||
+               (format::is_window(hold.purpose()) && format::is_window(own.purpose()) &&
+                format::window_of(own).spanning(steps) == format::window_of(own));
+      };
+      if (!hold.holders().empty() || std::ranges::any_of(copy_.holds, stands_for_it) ||
+          is_given_up(hold, described.summary()))
+        continue;
+      ids += to_hex(hold.id()) + ' ';
+      if (hold.saved()) state_.lost_windows.push_back(steps);
+    }
+    if (state_.lost_windows.empty() || may_get_a_disk_back(cluster_))
+      return state_.lost_windows.clear();
+    protocol::EditMark request;
+    request.set_mark(mark_.hex());
+    request.set_nonce(cluster_.real.host().random());
+    (*request.mutable_facts())[protocol::kLostHoldsKey] = ids;
+    cluster_.real.run(cluster_.gateways.call(request));
+  }
+
   const Cluster& cluster_;
   const MarkId mark_;
   const BackedUpMark copy_;
@@ -140,9 +220,13 @@ class Restorer {
 RestoreCounts restore(const std::vector<MarkId>& marks, BackupFolder& folder, MarkJobs& jobs) {
   std::map<MarkId, MarkProgress> states;
   for (const MarkId& mark : marks) states[mark];
-  jobs.run(marks, [&](const Cluster& cluster, const MarkId& mark) {
-    Restorer(cluster, mark, folder, jobs.settings.copies, states.at(mark)).put_windows_and_edits();
-  });
+  SessionHolders neighbours;
+  for (const std::vector<MarkId>& turn : in_turns(marks, folder)) {
+    jobs.run(turn, [&](const Cluster& cluster, const MarkId& mark) {
+      Restorer(cluster, mark, folder, jobs.settings.copies, states.at(mark))
+          .put_windows_and_edits(neighbours);
+    });
+  }
   std::vector<MarkId> unfinished;
   for (const auto& [mark, state] : states) {
     if (!state.holds_left.empty() && !jobs.problems.contains(mark)) unfinished.push_back(mark);
@@ -157,6 +241,7 @@ RestoreCounts restore(const std::vector<MarkId>& marks, BackupFolder& folder, Ma
   RestoreCounts counts;
   for (const auto& [mark, state] : states) {
     if (jobs.problems.contains(mark)) continue;
+    for (const StepRange steps : state.lost_windows) counts.lost_windows.emplace(mark, steps);
     ++(state.is_released ? counts.released : state.has_changed ? counts.restored : counts.present);
   }
   return counts;

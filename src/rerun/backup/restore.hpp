@@ -10,6 +10,8 @@ struct RestoreCounts {
   uint64_t restored = 0;
   uint64_t present = 0;   // The cluster had all of it.
   uint64_t released = 0;  // By this cluster, and so left alone.
+  // Widenings that no recorder has, and that the backup lacks. Their marks now do without them.
+  std::multimap<MarkId, StepRange> lost_windows;
 };
 
 // Gives the cluster what it lacks of these marks, under their own ids. It undoes no person's

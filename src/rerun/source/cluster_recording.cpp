@@ -5,6 +5,7 @@
 #include <set>
 
 #include "os/scope.hpp"
+#include "protocol/edit_keys.hpp"
 #include "protocol/gateway.pb.h"
 
 namespace tickrec::rerun {
@@ -113,7 +114,34 @@ std::string lack_of_window(StepRange steps) {
   return fmt::format("no copy of the window of {} is in reach", steps);
 }
 
+// Of the windows that no holder has given.
+std::vector<StepRange> still_wanted(const Cluster& cluster,
+                                    const protocol::LocateMark::Reply& reply) {
+  std::vector<StepRange> wanted;
+  for (const format::Steps& steps : reply.missing_windows())
+    wanted.push_back(format::to_range(steps));
+  if (wanted.empty()) return wanted;
+  auto described = cluster.real.run(
+      os::attempt(ask_until_confirmed(cluster, MarkId(reply.holds(0).mark().id()), {})));
+  if (!described) return wanted;
+  std::erase_if(wanted, [&](StepRange steps) {
+    size_t given_up = 0, others = 0;
+    for (const protocol::DescribeMark::Hold& hold : described->holds()) {
+      if (format::is_window(hold.purpose()) && format::to_range(hold.steps()) == steps)
+        ++(is_given_up(hold, described->summary()) ? given_up : others);
+    }
+    return given_up > 0 && others == 0;
+  });
+  return wanted;
+}
+
 }  // namespace
+
+bool is_given_up(const protocol::DescribeMark::Hold& hold, const protocol::MarkSummary& mark) {
+  return hold.holders().empty() &&
+         protocol::value_of(mark.facts(), protocol::kLostHoldsKey).find(to_hex(hold.id())) !=
+             std::string::npos;
+}
 
 protocol::DescribeMark::Reply describe_confirmed(const Cluster& cluster, const MarkId& mark) {
   Gaps gaps;
@@ -170,9 +198,9 @@ void ClusterRecording::take_located(protocol::LocateMark::Reply reply) {
   is_unconfirmed_ = !reply.confirmed();
   if (!holds().empty() && std::ssize(holds()) >= reply.holds_size()) return;
   window_gaps_ = {};
-  for (const format::Steps& steps : reply.missing_windows())
-    window_gaps_.add(lack_of_window(format::to_range(steps)));
-  if (window_gaps_.empty() && reply.unheard() > 0) {
+  for (const StepRange steps : still_wanted(cluster_, reply))
+    window_gaps_.add(lack_of_window(steps));
+  if (reply.missing_windows().empty() && reply.unheard() > 0) {
     window_gaps_.add(fmt::format("{} of the recorders cannot be heard, and may have a wider window",
                                  reply.unheard()));
   }
@@ -200,7 +228,8 @@ void ClusterRecording::find_holds(
     const protocol::DescribeMark::Reply& described,
     const std::function<bool(const protocol::DescribeMark::Hold&)>& is_spare, Gaps& gaps) {
   const auto is_accounted_for = [&](const protocol::DescribeMark::Hold& hold) {
-    return only_saves_time(hold.purpose()) || is_spare(hold) || has_or_finds(hold);
+    return only_saves_time(hold.purpose()) || is_spare(hold) ||
+           is_given_up(hold, described.summary()) || has_or_finds(hold);
   };
   if (std::ranges::all_of(described.holds(), is_accounted_for)) return;
   // It may have been moved or withdrawn since.

@@ -26,6 +26,9 @@ protocol::DescribeMark::Reply describe_confirmed(const Cluster& cluster, const M
                                                  Gaps& gaps,
                                                  os::Duration patience = kTimeToConfirm);
 
+// Whether the mark is whole without it: see protocol::kLostHoldsKey.
+bool is_given_up(const protocol::DescribeMark::Hold& hold, const protocol::MarkSummary& mark);
+
 // The directory says where the recording is, and its bytes come straight from there.
 class ClusterRecording : public Recording {
  public:

@@ -356,3 +356,35 @@ def test_an_older_backup_revives_no_value_that_a_newer_one_has_left_behind(make_
         recover(new, tmp_path / name)
     assert listed(new)[mark]["facts"] == {"status": "open"}
     assert counts(recover(new, tmp_path / "last")) == {"present": 1}
+
+
+def test_the_marks_of_a_session_come_back_on_the_same_machines(make_cluster, make_small, folder):
+    old, new = make_small(), make_cluster(recorders=9, gateways=1)
+    record(old, *range(100, 300, 20))
+    back_up(old, folder)
+    recover(new, folder)
+    # A recorder that stalls is replaced, so there may be a few more.
+    places = [frozenset(holder["machine"] for holder in mark["holders"])
+              for mark in new.json("marks")["marks"]]
+    assert len(set(places)) <= 3, places
+
+
+def test_a_recovered_mark_does_without_a_widening_that_is_lost(make_cluster, folder, tmp_path):
+    cluster = make_cluster(recorders=7, gateways=1)
+    mark, = record(cluster, 200)
+    cluster.wait_for_ledger()
+    back_up(cluster, folder)
+    cluster.tickrec("mark", mark, "--before=5s")
+    wait_for_copies(cluster, mark)
+    holders = {holder["machine"] for hold in cluster.json("show", mark)["holds"]
+               for holder in hold["holders"]}
+    destroy_disks(cluster, [cluster.servers[name] for name in holders])
+    wait_until(lambda: cluster.json("show", mark, code=None).get("holders") == [], "it is gone")
+    wait_until(lambda: sum(each["up"] for each in cluster.json("status", code=None)["recorders"])
+               == 7, "their machines are back")
+    assert [each["mark"] for each in recover(cluster, folder)["lost_widenings"]] == [mark]
+    check = tmp_path / "check.lua"
+    check.write_text('function check(world, step) expect(step.number >= 0, "no") end\n')
+    wait_until(lambda: cluster.tickrec("rerun", mark, "--check", check, code=None).returncode == OK,
+               "it takes a check")
+    back_up(cluster, folder)
