@@ -2,6 +2,7 @@
 import {
   get,
   hasToken,
+  isForbidden,
   isSignedOut,
   keepToken,
   onTokenOfAnotherTab,
@@ -80,7 +81,7 @@ async function show(visit: Visit): Promise<void> {
   fill(main, h("div", "loading"));
   await takeTokenFromLink();
   const notice = (error: unknown) =>
-    isSignedOut(error)
+    isSignedOut(error) || isForbidden(error)
       ? signInForm(error.message)
       : h("div", "notice", h("h1", "", "This cannot be shown"), problem(error));
   const waiting = (error: unknown) => fill(main, notice(error));

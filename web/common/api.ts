@@ -25,6 +25,10 @@ export function isSignedOut(error: unknown): error is ApiError {
   return error instanceof ApiError && error.status === 401;
 }
 
+export function isForbidden(error: unknown): error is ApiError {
+  return error instanceof ApiError && error.status === 403;
+}
+
 /** Otherwise it is a refusal, which would only come again, and may take a whole re-run to do so. */
 export function mayPass(error: unknown): boolean {
   return error instanceof ApiError && [0, 429, 502, 503, 504].includes(error.status);
@@ -74,12 +78,14 @@ export async function takeTokenFromLink(): Promise<void> {
     fields.has("token") || !hasToken() || (await get("me", {}).then(() => false, isSignedOut));
   if (!isWanted) return;
   if (hasToken() && (await isRefused(tokenIn(token))))
-    toast("The link's token is not valid, so it was not used.", "bad");
+    toast("The link's token is not valid for this page, so it was not used.", "bad");
   else keepToken(token);
 }
 
 function isRefused(token: string): Promise<boolean> {
-  return request("me", {}, {}, token).then(() => false, isSignedOut);
+  // A room's or a monitor's token is good, but opens no view.
+  const isUseless = (error: unknown) => isSignedOut(error) || isForbidden(error);
+  return request("marks", { limit: 1 }, {}, token).then(() => false, isUseless);
 }
 
 /** Tabs share the token, so one that went on would act for someone else. */

@@ -263,3 +263,13 @@ def test_marks_that_move_up_from_the_next_page_are_not_called_new(cluster, brows
     cluster.tickrec("release", cluster.json("marks", "--room", room.name)["marks"][0]["id"])
     browser.expect(".list-summary button", "Show 1 older mark")
     browser.expect(".list-summary", "1 on this page")
+
+
+def test_a_monitors_token_locks_nobody_out(cluster, browser):
+    page = sign_in(browser, cluster)
+    token = cluster.json("token", "scraper", "--role=monitor", "--dir", cluster.folder)["token"]
+    browser.driver.get(f"{page}/#token={token}")
+    browser.expect(".account", "ana")
+    browser.click(".account button")
+    browser.find("input[type=password]").send_keys(token, Keys.ENTER)
+    browser.find("form.notice .problem")
