@@ -42,6 +42,10 @@ Json json_of(const Entry& entry) {
   Json not_kept = Json::array();
   for (const RuleProgress::Finding& each : RuleTally::not_kept_of(progress))
     not_kept.emplace_back(json_of(each))["last_step"] = each.steps().last();
+  Json unseen = Json::array();
+  for (const RuleProgress::Period& each : progress.unseen())
+    unseen.push_back(
+        {{"from_unix_ms", each.from_unix_ms()}, {"until_unix_ms", each.until_unix_ms()}});
   Json left_out;
   if (progress.past_horizon() > 0) {
     left_out = {{"sessions", progress.past_horizon()},
@@ -67,6 +71,7 @@ Json json_of(const Entry& entry) {
           {"newest_incidents", std::move(incidents)},
           {"newest_uncovered", std::move(uncovered)},
           {"newest_not_kept", std::move(not_kept)},
+          {"newest_unseen", std::move(unseen)},
           {"most_sessions", entry.rule().most_sessions()},
           {"left_out", std::move(left_out)},
           {"trouble", text_or_null(progress.trouble())},
@@ -107,6 +112,12 @@ void print_rule(const Entry& entry, int64_t now_unix_ms) {
     table.add_field("Not covered", place_of(each, format::to_range(each.steps())));
   for (const RuleProgress::Finding& each : RuleTally::not_kept_of(progress))
     table.add_field("Not kept", place_of(each, format::to_range(each.steps())));
+  for (const RuleProgress::Period& each : progress.unseen()) {
+    table.add_field("Not seen", fmt::format("any session that was stored between {} and {}, and "
+                                            "evicted before the rule could look",
+                                            ago(each.from_unix_ms(), now_unix_ms),
+                                            ago(each.until_unix_ms(), now_unix_ms)));
+  }
   if (progress.past_horizon() > 0) {
     table.add_field(
         "Left out",
@@ -184,6 +195,7 @@ struct Rule {
     protocol::ChangeRule change;
     *change.mutable_add() = read_rule();
     change.set_id(context.host().random.bytes(kIdBytes));
+    change.mutable_progress()->set_looked_unix_ms(context.host().loop.unix_ms());
     RuleTally(change.id(), change.add(), *change.mutable_progress())
         .pass_over(list_sessions_for(context, change.add(), {}));
     const int live = change.progress().sessions_size();

@@ -99,7 +99,9 @@ class Round {
   }
 
   void look_at_sessions() {
+    const int64_t now_unix_ms = context_.host().loop.unix_ms();
     RuleTally::Listing listing = list_sessions_for(context_, entry_.rule(), progress_);
+    tally_.note_look(now_unix_ms, evicted_until(context_), listing.is_whole);
     if (!listing.is_whole)
       progress_.set_trouble("some recorders are silent, and may have steps that it cannot see");
     tally_.look_at(std::move(listing));

@@ -66,4 +66,12 @@ Listing list_sessions_for(Context& context, const protocol::Rule& rule,
   return listing;
 }
 
+int64_t evicted_until(Context& context) {
+  int64_t until_unix_ms = 0;
+  const protocol::GetStatus::Reply status = context.ask(protocol::GetStatus());
+  for (const protocol::RecorderStatus& recorder : status.recorders())
+    until_unix_ms = std::max(until_unix_ms, recorder.usage().evicted_until_unix_ms());
+  return until_unix_ms;
+}
+
 }  // namespace tickrec::cli

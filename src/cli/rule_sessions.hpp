@@ -10,4 +10,7 @@ namespace tickrec::cli {
 rerun::RuleTally::Listing list_sessions_for(Context& context, const protocol::Rule& rule,
                                             const protocol::RuleProgress& progress);
 
+// The latest time, in Unix milliseconds, at which a log arrived that some recorder has evicted.
+int64_t evicted_until(Context& context);
+
 }  // namespace tickrec::cli

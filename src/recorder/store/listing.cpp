@@ -188,6 +188,7 @@ protocol::Usage describe_usage(const Store& store) {
   if (const SyncTimer& syncs = store.volume.health().syncs(); syncs.is_slow())
     *usage.mutable_disk() = syncs.speed();
   usage.set_oldest_unix_ms(store.history.oldest_log_unix_ms());
+  usage.set_evicted_until_unix_ms(store.history.evicted_until_unix_ms());
   usage.set_spare_bytes(store.reclaimer.spare_bytes());
   usage.mutable_archive()->set_bytes(store.tombstones.old_bytes());
   usage.mutable_archive()->set_lost_pages(store.tombstones.archive.lost_pages());

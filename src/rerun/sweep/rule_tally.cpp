@@ -15,6 +15,8 @@ using Session = RuleTally::Progress::Session;
 
 constexpr uint64_t kMostSecondsInRound = 300;  // Of one session.
 constexpr int kMostListed = 20;
+// Each time costs the ledger a write of the whole progress.
+constexpr int64_t kLookNotedEveryMs = 60'000;
 constexpr size_t kMostTextBytes = 1000;
 
 StepSet set_of(const RepeatedPtrField<format::Steps>& ranges) {
@@ -79,6 +81,21 @@ void RuleTally::look_at(Listing listing) {
   close_surplus_sessions(closed);
   forget_unlisted_sessions(closed, listing.is_whole);
   *progress_.mutable_closed() = closed.stored();
+}
+
+void RuleTally::note_look(int64_t now_unix_ms, int64_t evicted_until_unix_ms, bool is_whole) {
+  const int64_t last_unix_ms = progress_.looked_unix_ms();
+  const bool may_have_missed = last_unix_ms != 0 && evicted_until_unix_ms > last_unix_ms;
+  if (may_have_missed) {
+    auto& unseen = *progress_.mutable_unseen();
+    if (unseen.size() >= kMostListed) unseen.erase(unseen.begin());
+    Progress::Period& period = *unseen.Add();
+    period.set_from_unix_ms(last_unix_ms);
+    period.set_until_unix_ms(evicted_until_unix_ms);
+    progress_.set_looked_unix_ms(evicted_until_unix_ms);
+  }
+  if (is_whole && (may_have_missed || now_unix_ms > last_unix_ms + kLookNotedEveryMs))
+    progress_.set_looked_unix_ms(std::max(now_unix_ms, progress_.looked_unix_ms()));
 }
 
 void RuleTally::follow_new_sessions(ClosedSessions& closed) {

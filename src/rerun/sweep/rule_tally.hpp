@@ -41,6 +41,10 @@ class RuleTally {
   // Begins a round.
   void look_at(Listing listing);
 
+  // Notes a look that began at `now`, when recorders had evicted what arrived up to
+  // `evicted_until`. Both are calendars' times.
+  void note_look(int64_t now_unix_ms, int64_t evicted_until_unix_ms, bool is_whole);
+
   // Those that have waited longest go first.
   Plan plan(size_t most_sessions) const;
   // Takes the result of the plan. A session that may yet be played in full is left as it was.

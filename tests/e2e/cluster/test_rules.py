@@ -1,4 +1,5 @@
 """A rule marks each new incident once, up to its cap, whichever server is lost."""
+import time
 from unittest.mock import ANY
 
 import pytest
@@ -182,15 +183,16 @@ def test_mistakes_are_refused(shop, make_cluster):
                   == (101, "no worker is up"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md describes it")
 def test_a_session_that_came_and_went_with_no_gateway_up_is_owned_up_to(shop, make_cluster):
     cluster = make_cluster(recorders=3, gateways=1, workers=1, budget="30MB", start_share=0)
     rule = add(cluster, shop.check("expect(true)"), "--game=game")
-    wait_for_rule(cluster, rule)
+    assert wait_for_rule(cluster, rule)["newest_unseen"] == []
     cluster.gateways[0].stop()
+    stored_unix_ms = time.time() * 1000
     serve(shop.build(world("int hp = 1;", "")), "", 100, [], 50,
           {**cluster.env, "TICKREC_CONFIG": str(cluster.folder / "room.toml")})
     cluster.spawn("recorder-load", "fill", 60_000_000, TICKREC_CONFIG=str(cluster.config)).wait()
     cluster.gateways[0].start()
     cluster.wait_for_ledger()
-    wait_until(lambda: wait_for_rule(cluster, rule)["steps"]["not_kept"], "it counts them", 5)
+    unseen = wait_until(lambda: wait_for_rule(cluster, rule)["newest_unseen"], "it owns up")
+    assert unseen[0]["from_unix_ms"] < stored_unix_ms < unseen[-1]["until_unix_ms"]
