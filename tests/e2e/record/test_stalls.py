@@ -187,3 +187,18 @@ def test_a_later_record_of_a_step_may_be_smaller(make_cluster, tmp_path):
         gate.unlink()
         crash, = wait_until(lambda: marks_of(cluster, "crash"), "the crash is marked")
     assert "crashed in step 11" in cluster.tickrec("rerun", crash).stdout
+
+
+def test_a_room_that_is_killed_after_a_gap_has_a_mark_of_the_steps_before_it(serve):
+    server = serve()
+    server.do("play", 10)
+    server.save()
+    uplink = server.uplink()
+    signal.pidfd_send_signal(uplink, signal.SIGSTOP)
+    server.do("play", 80, 16, 60_000)
+    server.do("play", 5)
+    server.process.kill()
+    signal.pidfd_send_signal(uplink, signal.SIGCONT)
+    server.wait()
+    report = rerun(server)
+    assert report["verdict"] == "inconclusive" and "failed in step 95" in report["reason"]
