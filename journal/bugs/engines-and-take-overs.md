@@ -48,7 +48,7 @@ Their own files say what became of [1, 2 and 6](restored-engine-gets-stale-answe
 ## Leads
 
 - An engine's own threads are let through by the room (game/loader/obstacles.cpp:81), though the manual and the doctor forbid them. Two that read files corrupted the heap, and a thread's steady clock went back 250 times in 3,701 looks. Seen once each.
-- A function's `static const auto start = steady_clock::now()` in an engine diverges, though journal/bugs/own-memory-lazy-static.md names "a start time". The doctor finds it.
+- A function's `static const auto start = steady_clock::now()` in an engine diverges, though journal/bugs/own-memory-lazy-static.md names "a start time". The doctor finds it. [Fixed](static-start-time-diverges.md).
 - `log` said "No line 28" of a step's last line, `tickrec::send_message(...)`, at -O1.
 - A take-over of a server at its F8 step never answers that press.
 - Read only: `clients` may call a broadcast "lost" for a client that showed step 0 while it loaded (matcher.cpp, `recorded_through`).

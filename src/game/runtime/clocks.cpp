@@ -8,6 +8,7 @@
 
 #include "game/runtime/instructions.hpp"
 #include "game/runtime/shared_pages.hpp"
+#include "game/runtime/static_draws.hpp"
 
 REAL(clock_gettime);
 REAL(nanosleep);
@@ -115,7 +116,7 @@ extern "C" {
 
 int __wrap_clock_gettime(clockid_t clock, timespec* out) {
   if (!has_rooms_clock()) return __real_clock_gettime(clock, out);
-  const int64_t ns = ns_by(clock);
+  const int64_t ns = drawn_once([&] { return ns_by(clock); }, StaticsDraw::kTime);
   *out = {ns / kSecondNs, ns % kSecondNs};
   return 0;
 }

@@ -9,7 +9,7 @@ namespace {
 
 struct Initialiser {
   const uint8_t* guard;
-  uint32_t draws;
+  std::array<uint32_t, 2> draws;  // The next of each kind.
 };
 std::array<Initialiser, 32> nested;  // The draws of any deeper ones count for the last.
 size_t depth = 0;
@@ -24,7 +24,7 @@ void forget_finished() {
 void note_static(const void* guard) {
   if (!owns_its_memory() || !is_in_call()) return;
   forget_finished();
-  if (depth < nested.size()) nested[depth++] = {static_cast<const uint8_t*>(guard), 0};
+  if (depth < nested.size()) nested[depth++] = {static_cast<const uint8_t*>(guard), {0, 1U << 31}};
 }
 
 size_t running_static() {
@@ -35,7 +35,7 @@ size_t running_static() {
   return 0;
 }
 
-StaticsDraw::StaticsDraw() {
+StaticsDraw::StaticsDraw(Kind kind) {
   if (!owns_its_memory() || !is_in_call() || !must_be_reproducible() || !process.may_change_world)
     return;
   take_turn();
@@ -47,7 +47,8 @@ StaticsDraw::StaticsDraw() {
   forget_finished();
   if (depth == 0) return;
   Initialiser& running = nested[depth - 1];
-  name_ = (reinterpret_cast<uint64_t>(running.guard) - kLibraryAddress) << 32 | running.draws++;
+  name_ =
+      (reinterpret_cast<uint64_t>(running.guard) - kLibraryAddress) << 32 | running.draws[kind]++;
 }
 
 bool StaticsDraw::recall(void* result, size_t size) const {

@@ -1,8 +1,9 @@
 // A restored engine that owns its memory builds its statics again. Their initialisers must get the
-// random numbers that they had in the room, and take none of the step's.
+// random numbers and times that they had in the room, and take none of the step's.
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 namespace tickrec::ingame {
 
@@ -14,7 +15,10 @@ size_t running_static();
 // One draw. Outside such an initialiser it does nothing.
 class StaticsDraw {
  public:
-  StaticsDraw();
+  // Each is counted apart, since 0.2.0 kept no times.
+  enum Kind : uint8_t { kRandom, kTime };
+
+  explicit StaticsDraw(Kind kind = kRandom);
   // Whether the room had drawn it before this step. It is then filled in.
   bool recall(void* result, size_t size) const;
   void keep(void* result, size_t size) const;
@@ -24,8 +28,8 @@ class StaticsDraw {
 };
 
 template <typename Draw>
-auto drawn_once(const Draw& draw) {
-  const StaticsDraw statics;
+auto drawn_once(const Draw& draw, StaticsDraw::Kind kind = StaticsDraw::kRandom) {
+  const StaticsDraw statics(kind);
   decltype(draw()) result{};
   if (statics.recall(&result, sizeof result)) return result;
   result = draw();

@@ -112,7 +112,7 @@ Report run_trial(Recording& recording, const Trial& trial) {
   if (report.verdict() == Verdict::kDiverged) explain_divergence(recording, trial.player, report);
   doubt_missed_steps(recording, trial, report);
   doubt_unhashed_steps(report);
-  doubt_unreached_failure(recording, report);
+  if (!trial.patched && !trial.check) doubt_unreached_failure(recording, report);
   stage_times.end("finish");
   report.stage_times = stage_times;
   return report;

@@ -328,6 +328,14 @@ def test_a_press_that_names_another_session_is_refused(serve):
     assert server.answer()[0] == "saved"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_so_is_one_for_another_session_that_names_none(serve):
+    """Its client saw step 10 of the earlier room. The SDK gets the same calls as for this one's."""
+    for server in (serve(), serve()):
+        server.do("play", 10)
+    assert server.ask("press", 1, 0) != "ok"
+
+
 def test_a_profiled_room_names_its_code_as_perf_expects(serve):
     server = serve(before="export TICKREC_WRITE_MARKS=off")
     server.step("dig")

@@ -97,11 +97,13 @@ def test_an_engine_that_read_a_file_can_be_taken_over_and_served(shop, tmp_path,
     run_server(shop, file, game, "--serve", "--build", patch)
 
 
-@pytest.mark.parametrize("draw", ["rand()", "arc4random()"])
-def test_a_take_over_keeps_the_random_numbers_of_statics(shop, draw):
+@pytest.mark.parametrize("draw", [
+    "rand()", "arc4random()", "std::chrono::steady_clock::now().time_since_epoch().count()"],
+    ids=["rand", "arc4random", "clock"])
+def test_a_take_over_keeps_the_random_numbers_and_times_of_statics(shop, draw):
     game = build(shop, engine("", f"""static const int salt = {draw};
         if (drops.empty()) drops = {{salt}};
-        if (drops[0] != salt) tickrec_fail("another salt");""", FILES))
+        if (drops[0] != salt) tickrec_fail("another salt");""", "#include <chrono>\n" + FILES))
     file = shop.play(game, 100, lead=50)
     for _ in range(2):
         file, = run_server(shop, file, game, "--take-over").glob("*.tickrec")
@@ -198,3 +200,21 @@ def test_a_constructor_finds_the_rooms_processor(shop):
 def test_a_global_may_be_made_from_anything_else(shop, value):
     source = engine("", "drops = {speed};", f"{HEADERS} int speed = {value};")
     shop.tickrec("rerun", play(shop, source))
+
+
+@pytest.mark.parametrize("work", [
+    'fs::create_directories("logs/new"); if (!std::ofstream("logs/new/a")) abort();',
+    'if (fs::exists("logs/a")) fs::rename("logs/a", "logs/b");',
+    'if (fs::exists("logs/a")) fs::remove("logs/a");', 'fs::remove_all("logs");',
+    'if (fs::is_directory("logs")) for (auto& entry : fs::directory_iterator("logs")) entry.path();',
+    'if (fs::exists("logs/a")) fs::copy_file("logs/a", "logs/b");',
+    'if (fs::exists("logs")) fs::current_path("logs");',
+    'if (fs::exists("logs/a")) fs::resize_file("logs/a", 0), fs::permissions("logs/a", {});'],
+    ids=["make", "rotate", "remove", "clean", "list", "copy", "enter", "change"])
+def test_a_constructor_may_act_on_what_it_has_found(shop, tmp_path, work):
+    (tmp_path / "logs/new").mkdir(parents=True)
+    (tmp_path / "logs/a").write_text("old")
+    file = play(shop, engine("", "drops = {1};", f"""{HEADERS} namespace fs = std::filesystem;
+        int done = [] {{ {work} return 1; }}();"""))
+    for flags in ([], ["--from", 0]):
+        assert shop.json("rerun", file, *flags)["verdict"] == "identical"
