@@ -60,6 +60,13 @@ struct Reading {
   BytesView answer;
 };
 
+// An engine's constructors act on the disk unrecorded, so each of their questions has a version of
+// its own. Those lie in this range.
+constexpr uint64_t kFirstConstructorsVersion = uint64_t{1} << 39;
+inline bool is_constructors_version(uint64_t version) {
+  return version / kFirstConstructorsVersion == 1;
+}
+
 // A step's readings are packed one after another.
 void append_reading(Bytes& packed, const Reading& reading);
 // The result borrows from `packed`. Throws kDamaged.

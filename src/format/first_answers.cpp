@@ -21,7 +21,13 @@ bool is_state(const Reading& reading, BytesView subject) {
          reading.path == subject;
 }
 
+bool is_constructors(const Reading& reading) {
+  return reading.kind != ReadingKind::kDevice && reading.kind != ReadingKind::kClock &&
+         is_constructors_version(reading.version);
+}
+
 bool only_looks(const Reading& reading) {
+  if (is_constructors(reading)) return false;
   using enum ReadingKind;
   const ReadingKind kind = reading.kind;
   return kind == kStatus || kind == kAccess || kind == kBytes || kind == kFolder ||
@@ -128,13 +134,17 @@ void append_steps_end(Bytes& history, Step step, BytesView later_answers) {
 }
 
 Bytes history_of_set_up(BytesView readings) {
-  Bytes history = FirstAnswerFilter().take_new(readings), later;
+  Bytes history = FirstAnswerFilter().take_new(readings), later, own;
   const KnownAnswers first = last_answers_in(history), last = last_answers_in(readings);
   for (const BytesView path : last.paths()) {
     for (const Reading& reading : last.of(path)) {
       if (first.news_in(reading) != KnownAnswers::News::kNone) append_reading(later, reading);
     }
   }
+  for (const Reading& reading : unpack_readings(readings)) {
+    if (is_constructors(reading)) append_reading(own, reading);
+  }
+  history += own;
   append_steps_end(history, Step(0), later);
   return history;
 }
@@ -170,6 +180,12 @@ AnswersAtStep answers_at(BytesView history, Step step) {
   const std::vector<StepsAnswers> steps = unpack_history(history);
   const KnownAnswers first = known_at(steps, std::nullopt), latest = known_at(steps, step);
   AnswersAtStep answers{.first = first_draws(steps)};
+  if (!steps.empty()) {
+    for (const Reading& reading : steps.front().first) {
+      if (is_constructors(reading) || reading.kind == ReadingKind::kDevice)
+        append_reading(answers.constructors, reading);
+    }
+  }
   for (const BytesView path : latest.paths()) {
     answers.first += packed(first.of(path));
     const std::vector<Reading> last = latest.of(path);

@@ -52,6 +52,7 @@ struct AnswersAtStep {
   Bytes first;
   // For the rest of it, in place of those of the same paths: what the room had last read.
   Bytes latest;
+  Bytes constructors;                               // All that its global constructors may have.
   std::set<std::string, std::less<>> unkept_paths;  // The room may have read otherwise since.
 };
 // Throws kDamaged.

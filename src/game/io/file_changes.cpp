@@ -1,5 +1,7 @@
 #include "game/io/file_changes.hpp"
 
+#include "base/readings.hpp"
+
 #include <algorithm>
 #include <utility>
 #include <vector>
@@ -135,6 +137,10 @@ bool FileChanges::has_listing_departed(std::string_view folder) const {
   if (is_link(folder) && has_any_departed()) return true;
   return std::ranges::any_of(
       listings_of(folder), [&](const std::string& listing) { return departed_.contains(listing); });
+}
+
+void FileChanges::note_constructors_turn() {
+  others_turns_ = std::max(others_turns_ + 1, kFirstConstructorsVersion / kVersionsInTurn);
 }
 
 uint64_t FileChanges::version_of(std::string_view path) const {

@@ -36,6 +36,8 @@ class FileChanges {
   // Another process may have changed any file, so each has a new version for the rest of the step.
   void note_others_turn() { ++others_turns_; }
   uint64_t others_turns() const { return others_turns_; }
+  // For each question of an engine's constructors: see is_constructors_version().
+  void note_constructors_turn();
   void set_others_turns(uint64_t turns) { others_turns_ = turns; }
   // After how many of them the path, as the step has left it so far, had that version.
   std::optional<uint64_t> turns_of(std::string_view path, uint64_t version) const;

@@ -9,6 +9,18 @@
 #include "game/io/thread_pacer.hpp"
 
 namespace tickrec::game::calls {
+namespace {
+
+bool has_constructors_answer(const IoState& state, std::initializer_list<ReadingKind> kinds,
+                             const char* path) {
+  return std::ranges::any_of(kinds, [&](ReadingKind kind) {
+    const auto found = state.answers.lower_bound({kind, path, kFirstConstructorsVersion, 0});
+    return found != state.answers.end() && found->first.kind == kind && found->first.path == path &&
+           is_constructors_version(found->first.version);
+  });
+}
+
+}  // namespace
 
 bool is_fact_of_a_file(uint64_t fact) {
   return fact <= static_cast<uint64_t>(ingame::Fact::kDiskSpace);
@@ -39,16 +51,20 @@ int64_t fact(IoSource& io, const IoCall& call) {
     return error < 0 ? error : static_cast<int64_t>(bytes.size());
   };
   // As a game loads, and in the log of a build that recorded nothing, there are no readings.
-  if (!state.clock && ingame::exchange().running_static != ingame::kConstructorsAsker) {
-    io.recall_first_answers(call);
+  const bool is_constructors =
+      state.held_files && ingame::exchange().running_static == ingame::kConstructorsAsker;
+  if (is_constructors
+          ? !io.is_live() && !has_constructors_answer(state, {ReadingKind::kFact}, call.path)
+          : !state.clock) {
+    if (!is_constructors) io.recall_first_answers(call);
     const auto recalled = state.answers.find({ReadingKind::kFact, call.path, 0, call.number});
-    if (recalled != state.answers.end())
+    if (!is_constructors && recalled != state.answers.end())
       return pass_on(recalled->second.error, recalled->second.bytes);
     const MachineFiles::Result result = ask();
     return pass_on(-result.error, result.bytes);
   }
   const IoAnswer& answer = io.look_up(ReadingKind::kFact, call.path, call.number, ask);
-  if (state.held_files && io.is_live() && !is_fact_of_a_file(call.number))
+  if (state.held_files && io.is_live() && !is_constructors && !is_fact_of_a_file(call.number))
     state.held_facts.note(call.path, fact, static_cast<int32_t>(-answer.error), answer.bytes);
   return pass_on(answer.error, answer.bytes);
 }
@@ -107,7 +123,10 @@ int64_t recall_state(IoSource& io, const IoCall& call) {
 int64_t recall_draw(IoSource& io, const IoCall& call) {
   io.recall_first_answers(call);
   const ingame::Exchange& now = ingame::exchange();
-  const uint64_t step = now.call == ingame::Call::kResume ? UINT64_MAX : now.step;
+  const uint64_t step =
+      now.call == ingame::Call::kResume || now.running_static == ingame::kConstructorsAsker
+          ? UINT64_MAX
+          : now.step;
   const auto& answers = io.state.answers;
   IoQuestion wanted{ReadingKind::kDevice, call.path, step, 0};
   const auto end = answers.lower_bound(wanted);
@@ -130,13 +149,15 @@ int64_t keep_draw(IoSource& io, const IoCall& call) {
   return 0;
 }
 
-// The reading is a first answer like any other.
 int64_t constructors_input(IoSource& io, const IoCall& call) {
-  const Reading recorded{ReadingKind::kFact, call.path,
-                         static_cast<uint64_t>(ingame::Fact::kSystemValue)};
-  if (io.is_live()) io.keep(recorded);
+  IoState& state = io.state;
+  io.settle_runs();
+  if (call.number == 0) return state.changes.set_others_turns(0), 0;
+  state.changes.note_constructors_turn();
   io.recall_first_answers(call);
-  return io.state.answers.contains(question_of(recorded)) ? 1 : 0;
+  if (io.is_live() || std::string_view(call.path) == ingame::kConstructorsSubject) return 1;
+  using enum ReadingKind;
+  return has_constructors_answer(state, {kOpen, kStatus, kAccess}, call.path) ? 1 : 0;
 }
 
 int64_t begin_results(IoSource& io, const IoCall& call) {

@@ -152,6 +152,7 @@ void RecordedIo::note_asker() {
 
 bool RecordedIo::recall_first_answers(const IoCall& call) {
   if (call.path == nullptr) return false;
+  if (asker_ == ingame::kConstructorsAsker) return recall_constructors_answers();
   auto found = first_by_path_.find({asker_, call.path});
   if (found == first_by_path_.end()) found = first_by_path_.find({kAnyAsker, call.path});
   if (found == first_by_path_.end() || state.changes.own_version_of(call.path) != 0) return false;
@@ -173,6 +174,19 @@ bool RecordedIo::recall_first_answers(const IoCall& call) {
     }
   }
   return lent_.size() > before;
+}
+
+// They have versions of their own, so all are lent at once, as they are.
+bool RecordedIo::recall_constructors_answers() {
+  const auto offer = first_answers_.find(asker_);
+  if (offer == first_answers_.end() || !lent_.empty()) return false;
+  for (const Reading& reading : unpack_readings(offer->second)) {
+    if (state.answers.try_emplace(question_of(reading), IoAnswer{-reading.error, reading.answer})
+            .second)
+      lent_.push_back(question_of(reading));
+  }
+  asked_again_[asker_] = offer->second;
+  return !lent_.empty();
 }
 
 std::optional<int64_t> RecordedIo::answer_unlogged(const CallRule& rule, const IoCall& call) {

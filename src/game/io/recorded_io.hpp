@@ -43,6 +43,7 @@ class RecordedIo : public IoSource {
  private:
   int64_t answer_in_other_turns(const CallRule& rule, const IoCall& call);
   void note_asker();
+  bool recall_constructors_answers();
   void compare_console();
   void compare_engines_settings(const FileChanges::Digests& own);
   std::vector<uint64_t> other_turns_of(const char* path) const;

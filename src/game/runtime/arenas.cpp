@@ -128,10 +128,21 @@ void* map_again(void* address, uint64_t bytes) {
   return is_found ? address : refuse(ENOMEM);
 }
 
-// A mapping of a constructor's file is the machine's own, as is all of such an engine's memory.
+// All of an engine's memory is the machine's own. A file that its constructor has opened is read
+// into that, and so recorded, unless it is shared or too large for that.
 void* map_in_process(void* address, size_t size, int access, int flags, int fd, off_t offset) {
   const char* const path = (flags & MAP_ANONYMOUS) == 0 ? path_opened_by_constructor(fd) : nullptr;
   if (path == nullptr) return __real_mmap(address, size, access, flags, fd, offset);
+  constexpr size_t kMostCopiedBytes = 256 << 20;
+  if ((flags & MAP_SHARED) == 0 && size <= kMostCopiedBytes) {
+    void* const copy =
+        __real_mmap(address, size, PROT_READ | PROT_WRITE, flags | MAP_ANONYMOUS, -1, 0);
+    if (copy == MAP_FAILED ||
+        (pread(fd, copy, size, offset) >= 0 && mprotect(copy, size, access) == 0))
+      return copy;
+    __real_munmap(copy, size);
+    return refuse(EACCES);
+  }
   const int file = __real_openat(AT_FDCWD, path, O_RDONLY | O_CLOEXEC);
   if (file < 0) return MAP_FAILED;
   void* const pages = __real_mmap(address, size, access, flags, file, offset);

@@ -9,6 +9,7 @@
 #include "game/runtime/carried_state.hpp"
 #include "game/runtime/clocks.hpp"
 #include "game/runtime/console.hpp"
+#include "game/runtime/constructors_input.hpp"
 #include "game/runtime/escaping_throws.hpp"
 #include "game/runtime/open_files.hpp"
 #include "game/runtime/process.hpp"
@@ -217,6 +218,7 @@ void adopt(uint64_t constructor_bytes, uint64_t spare_bytes) {
   process.is_constructing = process.may_change_world = true;
   catch_exceptions(call, run_constructors);
   detach_streams();
+  end_constructors_input();
   process.is_constructing = false;
   remember_first_state();
   tickrec_wipe_traces();

@@ -100,9 +100,12 @@ int64_t describe(int64_t result, const char* path, const FileStatus& status, str
 }
 
 int open_at(int folder, const char* path, int flags, unsigned permissions) {
-  const ConstructorsInput input(
-      (flags & (O_ACCMODE | O_CREAT | O_DIRECTORY | O_NONBLOCK)) == O_RDONLY && folder == AT_FDCWD);
-  if (!must_be_reproducible()) return __real_openat(folder, path, flags, permissions);
+  const ConstructorsInput input(folder, path, (flags & (O_ACCMODE | O_CREAT | O_PATH)) == O_RDONLY);
+  if (!must_be_reproducible()) {
+    return act_in_process(folder, path, [&](int in, const char* name) {
+      return __real_openat(in, name, flags, permissions);
+    });
+  }
   const int slot = to_int(with_whole_path(
       folder, path, [&](const char* whole) { return open_file(whole, flags, permissions); }));
   return slot < 0 ? -1 : file_in(slot).descriptor();
@@ -223,8 +226,10 @@ int __wrap___dprintf_chk(int descriptor, int /*checks*/, const char* format, ...
 // std::filesystem::copy_file() ends in this.
 ssize_t __wrap_sendfile(int to, int from, off_t* offset, size_t size) {
   OpenFile *const source = file_of(from), *const target = file_of(to);
-  if (source == nullptr || target == nullptr)
-    return must_be_reproducible() ? or_errno(-EINVAL) : __real_sendfile(to, from, offset, size);
+  if (source == nullptr || target == nullptr) {
+    const bool is_refused = must_be_reproducible() || source != target;
+    return is_refused ? or_errno(-EINVAL) : __real_sendfile(to, from, offset, size);
+  }
   const auto copy = [&] { return copy_between(*source, *target, size); };
   if (offset == nullptr) return or_errno(copy());
   const int64_t count = at_offset(*source, *offset, copy);
@@ -266,9 +271,12 @@ int __wrap_posix_fallocate(int descriptor, off_t offset, off_t length) {
 }
 
 int __wrap_fstatat(int folder, const char* path, struct stat* out, int flags) {
-  const ConstructorsInput input(folder == AT_FDCWD ||
-                                (process.is_constructing && file_of(folder) != nullptr));
-  if (!must_be_reproducible()) return __real_fstatat(folder, path, out, flags);
+  const ConstructorsInput input(folder, path);
+  if (!must_be_reproducible()) {
+    return act_in_process(folder, path, [&](int in, const char* name) {
+      return __real_fstatat(in, name, out, flags);
+    });
+  }
   if (*path == '\0' && (flags & AT_EMPTY_PATH) != 0) return __wrap_fstat(folder, out);
   return to_int(with_whole_path(folder, path, [&](const char* whole) {
     FileStatus status{};

@@ -20,8 +20,9 @@ ssize_t __wrap_getrandom(void* to, size_t size, unsigned flags) {
   if (statics.recall(to, size)) return static_cast<ssize_t>(size);
   if (!must_be_reproducible()) return __real_getrandom(to, size, flags);
   if (!process.may_change_world) return or_errno(-EAGAIN);
-  // No room has logged an engine's load(), and nothing that it saves may depend on this.
-  if (exchange().call == Call::kResume) {
+  // No room has logged an engine's load(), and nothing that it saves may depend on this. Nor need
+  // it have logged its constructors.
+  if (exchange().call == Call::kResume || process.is_constructing) {
     const ssize_t count = __real_getrandom(to, size, flags);
     if (count > 0) statics.keep(to, count);
     return count;

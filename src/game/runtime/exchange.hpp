@@ -84,10 +84,12 @@ enum class Request : uint32_t {
   // These two finish on another thread, and give -EINPROGRESS until then. `number` names the call.
   kLookUpHost,  // As kFact, for Fact::kHost.
   kSyncOutside,
-  kPutInput,           // `data` is a player's number and a decoded input.
-  kTakeInput,          // Gives the next such. `number` is 1 for those that the step has left.
-  kSlice,              // Gives 1 if a server's thread must stop here: see thread_slices.hpp.
-  kConstructorsInput,  // Gives 1 if that is recorded: see constructors_input.hpp.
+  kPutInput,   // `data` is a player's number and a decoded input.
+  kTakeInput,  // Gives the next such. `number` is 1 for those that the step has left.
+  kSlice,      // Gives 1 if a server's thread must stop here: see thread_slices.hpp.
+  // See constructors_input.hpp. `number` is 1 before each, and it gives 1 if that is recorded. It
+  // is 0 after the last.
+  kConstructorsInput,
 };
 
 // What else a game can ask about its machine. The values are stored, so they never change.

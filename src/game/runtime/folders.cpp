@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "game/runtime/constructors_input.hpp"
 #include "game/runtime/open_files.hpp"
 
 REAL(opendir);
@@ -48,6 +49,7 @@ OpenFile* folder_of(DIR* handle) {
 extern "C" {
 
 DIR* __wrap_opendir(const char* path) {
+  const ConstructorsInput input(AT_FDCWD, path);
   if (!must_be_reproducible()) return __real_opendir(path);
   const int64_t slot = or_errno(open_file(path, O_RDONLY | O_DIRECTORY, 0));
   return slot < 0 ? nullptr : handle_of(file_in(static_cast<int>(slot)));

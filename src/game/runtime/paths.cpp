@@ -158,31 +158,52 @@ extern "C" {
 }
 
 int __wrap_faccessat(int folder, const char* path, int access, int flags) {
-  const ConstructorsInput input(folder == AT_FDCWD);
-  if (!must_be_reproducible()) return __real_faccessat(folder, path, access, flags);
+  const ConstructorsInput input(folder, path);
+  if (!must_be_reproducible()) {
+    return act_in_process(folder, path, [&](int in, const char* name) {
+      return __real_faccessat(in, name, access, flags);
+    });
+  }
   return to_int(with_whole_path(folder, path,
                                 [&](const char* whole) { return check_access(whole, access); }));
 }
 
 int __wrap_mkdirat(int folder, const char* path, unsigned permissions) {
-  return must_be_reproducible() ? change_at(folder, path, Request::kMakeFolder, permissions)
-                                : __real_mkdirat(folder, path, permissions);
+  if (!must_be_reproducible()) {
+    return act_in_process(folder, path, [&](int in, const char* name) {
+      return __real_mkdirat(in, name, permissions);
+    });
+  }
+  return change_at(folder, path, Request::kMakeFolder, permissions);
 }
 
 int __wrap_unlinkat(int folder, const char* path, int flags) {
-  if (!must_be_reproducible()) return __real_unlinkat(folder, path, flags);
+  if (!must_be_reproducible()) {
+    return act_in_process(
+        folder, path, [&](int in, const char* name) { return __real_unlinkat(in, name, flags); });
+  }
   return to_int(
       with_whole_path(folder, path, [&](const char* whole) { return remove_path(whole, flags); }));
 }
 
 int __wrap_fchmodat(int folder, const char* path, unsigned permissions, int flags) {
-  if (!must_be_reproducible()) return __real_fchmodat(folder, path, permissions, flags);
+  if (!must_be_reproducible()) {
+    return act_in_process(folder, path, [&](int in, const char* name) {
+      return __real_fchmodat(in, name, permissions, flags);
+    });
+  }
   return flags == 0 ? change_at(folder, path, Request::kChangeMode, permissions)
                     : to_int(-EOPNOTSUPP);
 }
 
 int __wrap_renameat(int folder, const char* path, int new_folder, const char* new_path) {
-  if (!must_be_reproducible()) return __real_renameat(folder, path, new_folder, new_path);
+  if (!must_be_reproducible()) {
+    return act_in_process(folder, path, [&](int in, const char* from) {
+      return act_in_process(new_folder, new_path, [&](int new_in, const char* to) {
+        return __real_renameat(in, from, new_in, to);
+      });
+    });
+  }
   return to_int(with_whole_path(folder, path, [&](const char* from) {
     return with_whole_path(new_folder, new_path,
                            [&](const char* to) { return rename_path(from, to); });
@@ -243,7 +264,11 @@ int __wrap_chdir(const char* path) {
 }
 
 int __wrap_fchdir(int descriptor) {
-  if (!must_be_reproducible()) return __real_fchdir(descriptor);
+  if (!must_be_reproducible()) {
+    return act_in_process(descriptor, ".", [](int in, const char* name) {
+      return in == AT_FDCWD ? __real_chdir(name) : __real_fchdir(in);
+    });
+  }
   OpenFile* const folder = file_of(descriptor);
   if (folder == nullptr) return to_int(-EBADF);
   find_folder_again(*folder);

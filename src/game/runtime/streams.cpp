@@ -288,8 +288,8 @@ void detach_streams() { run_aside(detach_all); }
 extern "C" {
 
 FILE* __wrap_fopen(const char* path, const char* mode) {
-  const ConstructorsInput reads(process.is_constructing && *mode == 'r' &&
-                                std::strchr(mode, '+') == nullptr);
+  const ConstructorsInput reads(
+      AT_FDCWD, path, process.is_constructing && *mode == 'r' && std::strchr(mode, '+') == nullptr);
   return must_be_reproducible() ? open_stream(path, mode) : __real_fopen(path, mode);
 }
 ALIAS(fopen64, fopen);

@@ -56,6 +56,8 @@ std::map<uint64_t, Bytes> answers_to_offer(BytesView history, Step restored) {
   std::map<uint64_t, Bytes> offers;
   offers[game::kAnyAsker] = std::move(answers.first);
   if (!answers.latest.empty()) offers[game::kLoadAsker] = offers[game::kStepAsker] = answers.latest;
+  if (!answers.constructors.empty())
+    offers[ingame::kConstructorsAsker] = std::move(answers.constructors);
   return offers;
 }
 

@@ -136,9 +136,15 @@ def test_a_thread_is_outside_the_world_if_it_started_in_a_scope(shop, scope, dra
 GLOBALS = {
     "variable": 'getenv("SPEED") != nullptr', "file": 'byte_at("rules")', "random": "arc4random()",
     "stream": '[] { std::ifstream in("rules"); return in.get(); }()',
+    "listing": 'std::distance(std::filesystem::directory_iterator("."), {})',
+    "own_file": """[] { int old = byte_at("own");
+                         return put("own", 'c'), byte_at("own") - old; }()""",
+    "mapped": '*(char*)mmap(0, 1, PROT_READ, MAP_PRIVATE, open("rules", O_RDONLY), 0)',
+    "device": 'byte_at("/dev/urandom") << 8 | byte_at("/dev/urandom")',
     "status": 'std::filesystem::exists("rules")',
     "clock": "std::chrono::steady_clock::now().time_since_epoch().count() + time(nullptr)"}
-HEADERS = "#include <chrono>\n#include <filesystem>\n#include <fstream>\n"
+HEADERS = "".join(f"#include <{name}>\n"
+                  for name in ("chrono", "fcntl.h", "filesystem", "fstream", "sys/mman.h"))
 
 
 @pytest.mark.parametrize("value", GLOBALS)
@@ -165,13 +171,23 @@ def test_a_patch_that_starts_to_use_such_a_global_differs(shop):
     assert shop.json("rerun", file, "--build", patch, code=None)["verdict"] == "differs"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_patch_whose_constructor_reads_something_new_is_not_passed(shop):
+    source = engine("", "drops = {n > 80 ? speed : 0};", FILES + "int speed = 0;")
+    shop.env["SPEED"] = "4"
+    file = play(shop, source)
+    del shop.env["SPEED"]
+    patch = build(shop, edited(source, "speed = 0", 'speed = getenv("SPEED") != nullptr'))
+    assert shop.json("rerun", file, "--build", patch, code=None)["verdict"] == "inconclusive"
+
+
 def test_a_constructor_still_acts_on_its_process(shop, tmp_path):
     """It opens a log for a thread, and maps a file."""
     before = FILES + """#include <fcntl.h>
         #include <sys/mman.h>
         #include <thread>
         FILE* const journal = fopen("journal", "w");
-        void* const mapped = mmap(0, 1, PROT_READ, MAP_PRIVATE, open("rules", O_RDONLY), 0);"""
+        void* const mapped = mmap(0, 1, PROT_READ, MAP_SHARED, open("rules", O_RDONLY), 0);"""
     file = play(shop, engine("", """if (tickrec::OutsideWorld outside; n == 1 && journal)
         std::thread([] { if (mapped != MAP_FAILED) putc(*(char*)mapped, journal); fflush(journal); }
                     ).join();""", before))
@@ -193,26 +209,24 @@ def test_a_constructor_finds_the_rooms_processor(shop):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-@pytest.mark.parametrize("value", [
-    "__builtin_ia32_rdtsc()",
-    '[] { std::error_code bad; return distance(std::filesystem::directory_iterator(".", bad), {});'
-    "}()"], ids=["instruction", "listing"])
-def test_a_global_may_be_made_from_anything_else(shop, value):
-    source = engine("", "drops = {speed};", f"{HEADERS} int speed = {value};")
+def test_a_global_may_be_made_from_an_instructions_result(shop):
+    source = engine("", "drops = {speed};", "int speed = __builtin_ia32_rdtsc();")
     shop.tickrec("rerun", play(shop, source))
 
 
 @pytest.mark.parametrize("work", [
     'fs::create_directories("logs/new"); if (!std::ofstream("logs/new/a")) abort();',
     'if (fs::exists("logs/a")) fs::rename("logs/a", "logs/b");',
-    'if (fs::exists("logs/a")) fs::remove("logs/a");', 'fs::remove_all("logs");',
-    'if (fs::is_directory("logs")) for (auto& entry : fs::directory_iterator("logs")) entry.path();',
+    'if (fs::exists("logs/a")) fs::remove("logs/a");',
+    """if (!fs::exists("new")) fs::create_directory("new");
+       if (!fs::exists("new")) abort();""",
+    'if (fs::exists("logs")) for (auto& one : fs::directory_iterator("logs")) fs::remove(one);',
     'if (fs::exists("logs/a")) fs::copy_file("logs/a", "logs/b");',
     'if (fs::exists("logs")) fs::current_path("logs");',
     'if (fs::exists("logs/a")) fs::resize_file("logs/a", 0), fs::permissions("logs/a", {});'],
-    ids=["make", "rotate", "remove", "clean", "list", "copy", "enter", "change"])
+    ids=["make", "rotate", "remove", "look_again", "list", "copy", "enter", "change"])
 def test_a_constructor_may_act_on_what_it_has_found(shop, tmp_path, work):
-    (tmp_path / "logs/new").mkdir(parents=True)
+    (tmp_path / "logs").mkdir()
     (tmp_path / "logs/a").write_text("old")
     file = play(shop, engine("", "drops = {1};", f"""{HEADERS} namespace fs = std::filesystem;
         int done = [] {{ {work} return 1; }}();"""))
