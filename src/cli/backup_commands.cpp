@@ -8,6 +8,7 @@
 #include "rerun/backup/back_up.hpp"
 #include "rerun/backup/restore.hpp"
 #include "rerun/backup/revocations.hpp"
+#include "rerun/backup/silent_recorders.hpp"
 
 namespace tickrec::cli {
 namespace {
@@ -50,6 +51,7 @@ uint64_t set_released_aside(Context& context, const BackupFolder& folder) {
 struct Chosen {
   std::set<MarkId> marks;  // By id: neighbours in time share a world, which jobs would fetch twice.
   bool is_confirmed = true;
+  bool may_lack_marks = false;  // That only silent recorders know of.
 };
 
 // A filter chooses which marks enter the backup. Those that are in it are kept up to date anyway.
@@ -58,6 +60,8 @@ Chosen choose(Context& context, const MarkChoice& choice, const BackupFolder& fo
   const protocol::SearchMarks::Reply found = search_marks(context, choice.filter());
   warn_of_silence(found.silent_recorders());
   chosen.is_confirmed = found.as_of().confirmed();
+  chosen.may_lack_marks = found.silent_recorders() > 0 &&
+                          rerun::SilentRecorders(cluster_of(context)).could_hide_a_mark();
   for (const protocol::MarkSummary& summary : found.marks())
     chosen.marks.emplace(summary.mark().id());
   if (choice.empty()) return chosen;
@@ -92,7 +96,7 @@ struct Backup {
     context.ask(protocol::GetVersion());  // No folder is made for a cluster that is not there.
     BackupFolder folder(path, BackupFolder::Use::kWrite);
     const uint64_t damaged = folder.objects().check();
-    const auto [chosen, is_list_confirmed] = choose(context, choice, folder);
+    const auto [chosen, is_list_confirmed, may_lack_marks] = choose(context, choice, folder);
     const std::vector<MarkId> marks(chosen.begin(), chosen.end());
     rerun::BackupCounts counts;
     uint64_t released = 0;
@@ -126,6 +130,11 @@ struct Backup {
     if (!is_confirmed)
       sentences +=
           "\nThe ledger is out of reach, so new marks, edits and revocations may be missing.";
+    if (may_lack_marks) {
+      sentences +=
+          "\nSo many recorders are silent that they may have a mark of which nobody else knows. "
+          "Start them, or give them up with 'tickrec drain --lost'.";
+    }
     const Exit exit = report(context,
                              {{"marks", total},
                               {"added", counts.added.load()},
@@ -135,9 +144,9 @@ struct Backup {
                               {"pruned", pruned},
                               {"copied_bytes", counts.bytes.load()},
                               {"damaged_objects", damaged},
-                              {"confirmed", is_confirmed}},
+                              {"confirmed", is_confirmed && !may_lack_marks}},
                              sentences, jobs);
-    return is_confirmed ? exit : Exit::kRefused;
+    return is_confirmed && !may_lack_marks ? exit : Exit::kRefused;
   }
 };
 

@@ -8,6 +8,7 @@
 #include "protocol/hold_maker.hpp"
 #include "protocol/mark_maker.hpp"
 #include "rerun/backup/newer_edits.hpp"
+#include "rerun/backup/silent_recorders.hpp"
 #include "rerun/source/transfer.hpp"
 
 namespace tickrec::rerun {
@@ -59,13 +60,26 @@ std::array<std::vector<MarkId>, 2> in_turns(const std::vector<MarkId>& marks,
   return turns;
 }
 
-// Empty if the cluster has never had it.
+bool is_surely_unlisted(const Cluster& cluster, const MarkId& mark) {
+  using protocol::MarkSummary;
+  protocol::SearchMarks search;
+  search.mutable_filter()->set_mark(mark.hex());
+  for (int state = MarkSummary::State_MIN; state <= MarkSummary::State_MAX; ++state)
+    search.mutable_filter()->add_states(static_cast<MarkSummary::State>(state));
+  const auto found = cluster.real.run(cluster.gateways.call(search));
+  return found.as_of().confirmed() && found.marks().empty();
+}
+
+// Empty if the cluster has never had it. A silent recorder may have a copy, but only the ledger can
+// have a release or an edit, and one more window does no harm.
 Described describe(const Cluster& cluster, const MarkId& mark) {
   try {
     return describe_confirmed(cluster, mark);
   } catch (const Error& error) {
-    if (error.cause() != Cause::kNotFound) throw;
-    return {};
+    if (error.cause() == Cause::kNotFound ||
+        (error.cause() == Cause::kUnavailable && is_surely_unlisted(cluster, mark)))
+      return {};
+    throw;
   }
 }
 
@@ -86,19 +100,6 @@ std::vector<Hold> holds_in(const Cluster& cluster, const Described& described, u
            (is_window && !known->saved() && std::cmp_less(known->holders_size(), copies));
   });
   return holds;
-}
-
-// Whether a recorder is silent that has been neither given up nor replaced at its address.
-bool may_get_a_disk_back(const Cluster& cluster) {
-  const auto status = cluster.real.run(cluster.gateways.call(protocol::GetStatus()));
-  std::set<os::Address> awaited;
-  for (const protocol::RecorderStatus& each : status.recorders()) {
-    if (!each.fenced()) awaited.insert(each.recorder().address());
-  }
-  for (const protocol::RecorderStatus& each : status.recorders()) {
-    if (each.up()) awaited.erase(each.recorder().address());
-  }
-  return !awaited.empty();
 }
 
 os::Task<std::vector<Bytes>> read_objects(const ObjectFolder& objects, std::vector<ObjectId> ids) {
@@ -197,7 +198,7 @@ class Restorer {
       ids += to_hex(hold.id()) + ' ';
       if (hold.saved()) state_.lost_windows.push_back(steps);
     }
-    if (state_.lost_windows.empty() || may_get_a_disk_back(cluster_))
+    if (state_.lost_windows.empty() || !SilentRecorders(cluster_).empty())
       return state_.lost_windows.clear();
     protocol::EditMark request;
     request.set_mark(mark_.hex());

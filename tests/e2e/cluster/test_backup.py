@@ -313,7 +313,6 @@ def test_a_revoked_token_stays_so_and_a_worker_verifies_recovered_marks(make_sma
     wait_until(is_verified, "it is verified again")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md describes it")
 def test_a_recorder_that_is_down_stops_no_recovery(make_cluster, make_small, folder):
     old, new = make_small(), make_cluster(recorders=6, gateways=1)
     record(old, 100)
@@ -388,3 +387,23 @@ def test_a_recovered_mark_does_without_a_widening_that_is_lost(make_cluster, fol
     wait_until(lambda: cluster.tickrec("rerun", mark, "--check", check, code=None).returncode == OK,
                "it takes a check")
     back_up(cluster, folder)
+
+
+def test_a_backup_owns_up_to_a_mark_that_only_silent_recorders_know(make_cluster, folder):
+    cluster = make_cluster(recorders=9, gateways=1)
+    cluster.wait_for_ledger()
+    cluster.gateways[0].stop()
+    room = cluster.room("--steps=100", "--unpaced", "--mark=100")
+    [answer] = room.wait_for("answer")
+    room.wait_with_descendants()
+    holders = [each for each in cluster.recorders if each.listen in answer["holders"]][:3]
+    for holder in holders:
+        holder.kill()
+    cluster.gateways[0].start()
+    cluster.wait_for_status(lambda status: sum(each["up"] for each in status["recorders"]) == 6,
+                            "hears the others")
+    back_up(cluster, folder, code=REFUSED)
+    for holder in holders:
+        holder.start()
+    wait_until(lambda: cluster.tickrec("backup", folder, code=None).returncode == OK, "it is whole")
+    assert (folder / f"marks/{answer['mark']}.tickrec").exists()
