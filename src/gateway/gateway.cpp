@@ -351,6 +351,7 @@ GetStatus::Reply Gateway::status() const {
   warn_of_ledger(status, index_, feed_);
   for (const RecorderInfo& seat : feed_.keepers().seats()) status.add_keepers(seat.address());
   address_check_.warn(status);
+  workers_.warn(status);
   admitter_.name_waiting(status);
   if (server_.is_behind())
     status.add_warnings("this gateway is overloaded: its news is late, and it orders no repairs");

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/limits.hpp"
+#include "base/text.hpp"
 #include "gateway/index/timing.hpp"
 #include "schedule/scheduler.hpp"
 
@@ -36,6 +38,7 @@ protocol::Enlist::Reply Workers::enlist(const protocol::Enlist& request) {
   Worker& worker = entry->second;
   if (added) deal_to(worker);
   worker.load = request.load();
+  worker.trouble = printable(request.trouble().substr(0, limits::kNoteBytes));
   worker.load.set_address(request.address());
   worker.load.set_slots(request.slots());
   if (worker.load.jobs_ahead() > 0) last_person_ = clock_.now();
@@ -64,6 +67,13 @@ protocol::Enlist::Reply Workers::enlist(const protocol::Enlist& request) {
   offer_marks(worker, request.wanted(), reply);
   if (is_time_to_sample) offer_samples(reply);
   return reply;
+}
+
+void Workers::warn(protocol::GetStatus::Reply& status) const {
+  for (const auto& [address, worker] : workers_) {
+    if (is_up(worker) && !worker.trouble.empty())
+      status.add_warnings(fmt::format("the worker at {}: {}", printable(address), worker.trouble));
+  }
 }
 
 void Workers::deal_to(Worker& newcomer) {

@@ -23,6 +23,8 @@ class Workers {
   protocol::Enlist::Reply enlist(const protocol::Enlist& request);
   // With the loads that they last gave.
   std::vector<protocol::WorkerLoad> list() const;
+  // Names those that say they are in trouble.
+  void warn(protocol::GetStatus::Reply& status) const;
   // The one that verifies this mark. Empty if none is up.
   os::Address verifier_of(BytesView mark) const;
   bool is_up(const os::Address& address) const;
@@ -41,6 +43,7 @@ class Workers {
   struct Worker {
     uint64_t hash = 0;  // Of its address.
     protocol::WorkerLoad load;
+    std::string trouble;
     os::Time heard;
     os::Duration slowed_by{};  // How much longer than kHeartbeat it was asked to wait.
     Queue unproved;            // Those that are its to prove, and are not on offer.

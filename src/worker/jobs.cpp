@@ -10,10 +10,27 @@
 namespace tickrec::worker {
 namespace {
 
+constexpr unsigned kFailuresThatTell = 3;
+constexpr std::chrono::minutes kFailureMemory{1};
+
 // A person's job then gets seven times the share of a core that another does.
 int added_niceness(schedule::Urgency urgency) { return urgency == protocol::Query::PERSON ? 0 : 9; }
 
 }  // namespace
+
+std::string Jobs::trouble() const {
+  if (failures_in_a_row_ < kFailuresThatTell || real_.loop().now() > last_failed_ + kFailureMemory)
+    return "";
+  return fmt::format("its last {} jobs failed: {}", failures_in_a_row_, last_failure_);
+}
+
+void Jobs::note_end(const Error* failure) {
+  if (failure == nullptr) failures_in_a_row_ = 0;
+  if (failure == nullptr || !schedule::is_workers_own(*failure)) return;
+  ++failures_in_a_row_;
+  last_failure_ = failure->what();
+  last_failed_ = real_.loop().now();
+}
 
 os::Task<> Jobs::run(Job job, const protocol::Query& query, Wait& wait) {
   return queue_.pass(run_on_a_thread(std::move(job), query.urgency(), wait), query.urgency(),
@@ -46,6 +63,7 @@ os::Task<> Jobs::run_in_a_process(const protocol::Query& query, Bytes& result) {
   for (WorkTime worked(real_.loop().now()); worked.by(real_.loop().now()) < kLongest;) {
     auto finished = co_await playing.next(real_.loop().now() + std::chrono::seconds(1));
     if (!finished) continue;
+    note_end(finished->outcome ? nullptr : &finished->outcome.error());
     result = std::move(*finished->outcome);
     co_return;
   }
@@ -79,6 +97,7 @@ os::Task<> Jobs::run_on_a_thread(Job job, schedule::Urgency urgency, Wait& wait)
   });
   co_await real_.readable(finished.get());
   thread.join();
+  if (!wait.has_gone) note_end(failure ? &*failure : nullptr);
   if (failure) throw Error(*failure);
 }
 

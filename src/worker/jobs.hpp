@@ -38,6 +38,9 @@ class Jobs {
   // If so, the jobs that have begun may never end. New ones do without the cache.
   bool is_disk_hung() const { return cache_watch_.is_hung(); }
 
+  // Empty unless its last few jobs have all failed, lately, as another worker's might not.
+  std::string trouble() const;
+
   // Waits for a slot, and then for `job`, whose Error it throws. Cancelling the task stops the job
   // at its next step and waits for that, so `job` may use whatever outlives the task.
   // Throws kUnavailable if too many are waiting, or once its callers no longer do.
@@ -53,12 +56,17 @@ class Jobs {
   void work(const Job& job, const std::vector<os::Address>& addresses,
             const std::stop_token& cancelled, const Wait& wait) const;
   std::filesystem::path cache_folder() const;
+  // `failure` is null if the job succeeded.
+  void note_end(const Error* failure);
 
   os::RealHost& real_;
   const protocol::Settings& settings_;
   const protocol::Gateways& gateways_;
   schedule::Queue queue_;
   CacheWatch cache_watch_;
+  unsigned failures_in_a_row_ = 0;
+  std::string last_failure_;
+  os::Time last_failed_;
 };
 
 }  // namespace tickrec::worker

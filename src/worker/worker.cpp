@@ -3,6 +3,7 @@
 #include "base/limits.hpp"
 #include "base/log.hpp"
 #include "base/priority.hpp"
+#include "base/text.hpp"
 #include "protocol/heartbeat.hpp"
 #include "rerun/trial/batch.hpp"
 #include "schedule/scheduler.hpp"
@@ -185,6 +186,7 @@ os::Task<> Worker::stay_enlisted(os::Address gateway) {
     enlist.set_slots(jobs_.slots());
     *enlist.mutable_load() = load_for(protocol::Query::PERSON);
     enlist.mutable_sampled()->Add(prover_.sampled().begin(), prover_.sampled().end());
+    enlist.set_trouble(jobs_.is_disk_hung() ? kDiskHangs : printable(jobs_.trouble()));
     enlist.set_wanted(prover_.wanted());
     for (const MarkId& mark : prover_.dropped()) enlist.add_dropped(mark.bytes());
     auto reply = co_await os::attempt(protocol::call(host_, gateway, enlist, kEnlistTimeout));

@@ -105,3 +105,17 @@ def test_a_batch_that_cannot_begin_leaves_no_earlier_passes(tmp_path):
     run(BIN / "tickrec", "batch", tmp_path, "--build", tmp_path / "absent.so", "--junit", file,
         env=clean_environment(tmp_path), code=CANNOT_BE_TESTED)
     assert "<error" in file.read_text()
+
+
+def test_status_names_a_worker_that_cannot_play_until_it_can(shop, make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1, workers=1)
+    mark, worker = verified_mark(cluster, shop.build(COUNTER)), cluster.workers[0]
+
+    def is_named():
+        cluster.tickrec("rerun", mark, "--workers", code=None)
+        return any("jobs failed" in warning and worker.listen in warning
+                   for warning in cluster.json("status", code=None)["warnings"])
+    resource.prlimit(worker.process.pid, resource.RLIMIT_AS, (2 << 30, resource.RLIM_INFINITY))
+    wait_until(is_named, "it is named")
+    resource.prlimit(worker.process.pid, resource.RLIMIT_AS, (resource.RLIM_INFINITY,) * 2)
+    wait_until(lambda: not is_named(), "it is no longer")
