@@ -73,7 +73,7 @@ struct Init {
 
 const Registered<Init> kInit(
     Topic::kCluster, "init", "Make a cluster's credentials and settings files",
-    "tickrec init studio --gateways gw1:7400,gw2:7400 --recorders r1:7410,r2:7410");
+    "tickrec init studio --gateways gw1:7400,gw2:7400 --recorders r1:7410,r2:7410,r3:7410");
 
 }  // namespace
 }  // namespace tickrec::cli

@@ -16,7 +16,7 @@ import {
 } from "../common/dom";
 import { stepsText } from "../common/format";
 import { address, navigate, type Params } from "../common/router";
-import type { Report } from "../common/types";
+import type { Mark, Report } from "../common/types";
 import { OUTLIVED } from "./heading";
 import type { Scene } from "./scene";
 import { addressOf, asParams, goTo } from "./stretches";
@@ -24,10 +24,14 @@ import { addressOf, asParams, goTo } from "./stretches";
 /** The last report, which saves making it again after an upload, or on a move to another stretch. */
 let last: { key: string; report: Report } | undefined;
 
-export async function reportOn(mark: string, comparison: Params, signal: AbortSignal) {
-  const key = address(mark, comparison);
+/** A widening makes it another question. */
+const keyOf = ({ id, window }: Mark, comparison: Params) =>
+  address(id, { ...comparison, ...window });
+
+export async function reportOn(mark: Mark, comparison: Params, signal: AbortSignal) {
+  const key = keyOf(mark, comparison);
   if (last?.key === key) return last.report;
-  const report = await get<Report>(`marks/${mark}/rerun/report`, comparison, signal);
+  const report = await get<Report>(`marks/${mark.id}/rerun/report`, comparison, signal);
   last = { key, report };
   return report;
 }
@@ -38,7 +42,7 @@ export function awaitedBanner(scene: Scene, comparison: Params): HTMLElement {
   const banner = h("p", "banner warn awaited", "The comparison cannot be shown yet.");
   const say = (when: string) => (error: unknown) =>
     fill(banner, `The comparison cannot be shown${when}. ${messageOf(error)}`);
-  persist(signal, () => reportOn(mark.value.id, comparison, signal), say(" yet")).then(
+  persist(signal, () => reportOn(mark.value, comparison, signal), say(" yet")).then(
     () => signal.aborted || navigate(addressOf(scene), "replace"),
     say(""),
   );
@@ -52,13 +56,14 @@ export function patchChooser({ mark, signal }: Scene): HTMLElement {
   const input = h("input", { type: "file", hidden: true });
   const chooser = button("", () => input.click(), label);
   const upload = async (file: File) => {
+    const asked = mark.value;
     chooser.disabled = true;
     fill(chooser, `Re-running with ${file.name}…`);
     try {
       if (file.size === 0)
         throw new Error(`The file ${file.name} is empty. Is it still being built?`);
       const report = await send<Report>("POST", `marks/${id}/rerun/report`, {}, file);
-      last = { key: address(id, { build: report.build }), report };
+      last = { key: keyOf(asked, { build: report.build }), report };
       if (!signal.aborted) navigate(address(`/marks/${id}`, { build: report.build }));
     } catch (error) {
       toast(messageOf(error), "bad");

@@ -154,7 +154,7 @@ async function comparisonOf(
   if (!build) return {};
   const comparison = { build, afresh, ...asParams(chosen) };
   try {
-    return { report: await reportOn(mark.id, comparison, signal) };
+    return { report: await reportOn(mark, comparison, signal) };
   } catch (error) {
     if (mayPass(error)) return { awaited: comparison };
     toast(`The comparison cannot be shown. ${messageOf(error)}`, "bad");

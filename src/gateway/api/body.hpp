@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/text.hpp"
 #include "gateway/api/json.hpp"
@@ -17,8 +19,13 @@ inline http::Response reply(const Json& json, int status = 200) {
 class Body {
  public:
   explicit Body(const http::Request& request) {
-    const auto shallow = [](int depth, Json::parse_event_t, const Json&) {
+    std::array<std::set<std::string>, 3> names;  // Of the open object at each depth.
+    const auto shallow = [&](int depth, Json::parse_event_t event, const Json& parsed) {
       if (depth > 2) fail(Cause::kInvalid, "the body is nested too deeply");
+      if (event == Json::parse_event_t::object_start && depth < 2) names.at(depth + 1).clear();
+      if (event == Json::parse_event_t::key &&
+          !names.at(depth).insert(parsed.get<std::string>()).second)
+        fail(Cause::kInvalid, "'{}' is given twice", printable(parsed.get<std::string>()));
       return true;
     };
     if (!request.body.empty()) json_ = Json::parse(request.body, shallow, false);

@@ -219,3 +219,13 @@ def test_a_route_has_every_field_of_show(make_cluster):
             assert shown.keys() <= got.keys()
             return got["drops"] is not None and got["drops"] == shown["drops"]
         wait_until(agree, "both have the room's last report")
+
+
+def test_a_field_that_is_given_twice_releases_nothing(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    [mark], api = Recorded(cluster, 100, steps=200).marks, Client(cluster)
+    api.connection.request("POST", "/api/v1/releases",
+                           f'{{"marks": ["{mark}"], "dry_run": true, "dry_run": false}}',
+                           {"Authorization": f"Bearer {api.token}"})
+    assert api.connection.getresponse().status == 400
+    assert cluster.json("marks")["total"] == 1

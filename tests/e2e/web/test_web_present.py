@@ -273,3 +273,21 @@ def test_a_monitors_token_locks_nobody_out(cluster, browser):
     browser.click(".account button")
     browser.find("input[type=password]").send_keys(token, Keys.ENTER)
     browser.find("form.notice .problem")
+
+
+def test_a_comparison_is_made_anew_after_a_widening(cluster, browser, tmp_path):
+    mark, build = patched_mark(cluster, tmp_path)
+    open_mark(cluster, browser, mark, f"?build={build}")
+    browser.expect(".difference .compared", "1200")
+    browser.driver.execute_script("""
+        const real = fetch;
+        window.fetch = (address, init) => {
+          window.isAsked ||= address.includes("/rerun/report");
+          return real(address, init);
+        }""")
+    browser.click(".brand")
+    browser.find(".mark-row")
+    cluster.tickrec("mark", mark, "--before=20s")
+    browser.driver.back()
+    browser.find(".difference")
+    assert browser.driver.execute_script("return window.isAsked")
