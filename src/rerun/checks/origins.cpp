@@ -15,9 +15,17 @@ bool consumes(std::string_view token) {
 
 Origins::Origins(const Expressions& source) : source_(source) {
   Names passed_on;
+  std::set<size_t> printed;  // The last tokens of a message's arguments.
   for (size_t i = 0; i < source.size(); ++i) {
     const std::string_view token = source.at(i);
     if (token == "=") read_assignment(i);
+    if (is_among(token, {"expect", "note", "format"}) && source.at(i + 1) == "(") {
+      bool is_message = token != "expect";
+      for (size_t next = i + 2; next < source.partner(i + 1); next = source.partner(next) + 1) {
+        is_message |= source.at(next) == ",";
+        if (is_message && is_among(source.at(next + 1), {",", ")"})) printed.insert(next);
+      }
+    }
     if (token == "function" || token == "for") read_variables(i);
     if (is_bitwise(token) || token == "byte" || (token == "unpack" && source.at(i - 2) != "table"))
       assigned_[kAny].insert(kBits);
@@ -25,7 +33,7 @@ Origins::Origins(const Expressions& source) : source_(source) {
       passed_on.insert(token.substr(1, token.size() - 2));
     if (source.at(i - 1) != ".") continue;
     const bool is_consumed =
-        consumes(source.at(i + 1)) ||
+        consumes(source.at(i + 1)) || source.at(i + 1) == "]" || printed.contains(i) ||
         (source.at(i + 1) != "." && consumes(source.at(source.start_of_path(i) - 1)));
     (is_consumed ? consumed_ : passed_on).insert(token);
   }

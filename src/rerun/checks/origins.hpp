@@ -23,7 +23,8 @@ class Origins {
 
   // Empty for what the check itself makes: a literal, a count, a key, a sum or a comparison.
   Names of(Expressions::Range operand) const;
-  // The fields that are only ever compared or calculated with, so that kAny is none of them.
+  // The fields that are only ever compared, calculated with, printed or used as keys, so that kAny
+  // is none of them.
   const Names& consumed_fields() const { return consumed_; }
   // The variable or field that is given that very expression. Empty if there is none.
   std::string_view target_of(size_t first) const;

@@ -105,6 +105,7 @@ def test_other_conditions_keep_their_meaning(find):
     "local at for i, n in each(w.ammo) do at = at or i end expect(at and w.spare == 0)",
     "local kept = w.spare local at for i = 0, 0 do at = i end expect(at)",
     "local seen = {} seen[1] = 0 expect(seen[1] and w.spare == 0)",
+    "local seen = {[w.spare] = 0} expect(seen[w.spare], 'none for %d', w.spare)",
     "if last then expect(last ~= step.number) end _G.last = step.number",
     "if last then expect(true) end _G['la' .. 'st'] = true",
     "expect(w.wide ~= -1 and w.wide == 4294967295)",
