@@ -45,8 +45,18 @@ std::optional<uint64_t> same_place_in_patch(BuildPair& builds, uint64_t instruct
   const elf::Symbol* const function = builds.program(kOriginal).file().symbol_at(instruction);
   const elf::Symbol* const patched =
       function != nullptr ? builds.relocation().counterpart(*function) : nullptr;
-  if (patched == nullptr || !is_body_unchanged(builds, *function)) return std::nullopt;
-  return patched->address + (instruction - function->address);
+  if (patched == nullptr) return std::nullopt;
+  const Both<uint64_t> places{instruction, patched->address + (instruction - function->address)};
+  const auto rules = for_both([&](Side side) {
+    const FrameTables* const tables = builds.types(side).frames();
+    return tables != nullptr ? tables->rule_at(places[side]) : nullptr;
+  });
+  const auto [before, after] = rules;
+  const bool keeps_its_shape = function->size == patched->size && before != nullptr &&
+                               after != nullptr && before->base == after->base &&
+                               before->end == after->end && before->saved == after->saved;
+  if (!keeps_its_shape && !is_body_unchanged(builds, *function)) return std::nullopt;
+  return places[kPatched];
 }
 
 std::vector<Census::Start> parked_variables(BuildPair& builds, const WorldView& world) {

@@ -65,5 +65,6 @@ def test_a_mark_with_no_start_is_rebased(servers):
     later = SERVER.replace("/*fields*/", "int hits[8]{};").replace(
         "/*more*/", "for (int i = 0; i < 8; ++i) boss.hits[i] += n % (i + 9);")
     assert "With the world converted" in rebase("first.tickrec", later, "second")
-    assert "waits inside main" in rebase("first.tickrec", later.replace("<= 40", "<= 41"), "third",
-                                         code=INCONCLUSIVE)
+    rebase("first.tickrec", later.replace("<= 40", "<= 41"), "tuned")
+    longer = later.replace("frame(level, n),", "frame(level, n), getpid(),")
+    assert "waits inside main" in rebase("first.tickrec", longer, "third", code=INCONCLUSIVE)
