@@ -95,7 +95,8 @@ def marks_have_three_copies(evidence: Evidence) -> Cases:
 def marks_open_whenever_a_copy_is_in_reach(evidence: Evidence) -> Cases:
     for event in filter(evidence.was_held_throughout, evidence["rerun"] + evidence["export"]):
         if not evidence.in_outage(event["machine"], event["began"], event["t"]):
-            is_partial = event["code"] == REFUSED and event.get("is_written")
+            is_partial = (event["code"] == REFUSED and event.get("is_written")
+                          and evidence.may_miss_a_recorder(event))
             is_right = (event["code"] in (OK, DIFFERS) or is_partial
                         or evidence.was_too_old_to_open(event))
             yield event, unless(is_right, "it could not be opened")

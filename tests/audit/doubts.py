@@ -52,7 +52,9 @@ class Doubts:
             return None
         asked = {"asked": [FIRST, MARKED]}
         file = self.machine.scratch / "doubt.tickrec"
-        if self.machine.tickrec("export", mark["mark"], "-o", file)[1]["code"] == 0:
+        file.unlink(missing_ok=True)
+        self.machine.tickrec("export", mark["mark"], "-o", file)
+        if file.exists():  # One that admits a gap has the window too.
             self.ask("window", "rerun", mark, file=file, **asked)
         for command, *arguments in (["rerun"], ["history", "steps"], ["inspect", "steps"]):
             self.ask("window", command, mark, *arguments, **asked)

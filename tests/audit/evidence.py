@@ -110,6 +110,11 @@ class Evidence:
         return event["began"] < self.plan.all_upgraded_s() or any(
             map(is_a_cause, self.faults_between(event["began"], event["t"])))
 
+    def may_miss_a_recorder(self, event: Event) -> bool:
+        """Only then may an export admit a gap."""
+        return self.may_lack_the_ledger(event) or any(
+            map(self.plan.recorders_struck, self.faults_between(event["began"], event["t"])))
+
     def was_refused_for_no_quorum(self, event: Event) -> bool:
         """Of six machines, operations.md lets one fail. The refusal must give that reason."""
         return "the ledger needs" in event.get("error", "") and any(

@@ -79,6 +79,8 @@ LIES = [
     ("marks_have_three_copies", "answer", {"holders": ["one:1", "two:1", "two:2"]}),
     ("marks_have_three_copies", "kept", {"holders": HOLDERS[:2]}),
     ("marks_open_whenever_a_copy_is_in_reach", "fresh", {"code": 2, "error": "timed out"}),
+    ("marks_open_whenever_a_copy_is_in_reach", "fresh",
+     {"code": 3, "is_written": True, "began": 900, "t": 901}),  # No fault explains its gap.
     ("copies_are_made_again_within_a_minute", "repaired", {"not_held": {"kept": 3}}),
     ("copies_are_made_again_within_a_minute", "repaired", {"not_held": {"unanswered": 2}}),
     ("copies_are_made_again_within_a_minute", "repaired", {"not_held": {"later": 2}}),

@@ -78,7 +78,8 @@ def reruns(cluster, target):
 def destroy_disks(cluster, recorders):
     for recorder in recorders:
         recorder.kill()
-        shutil.rmtree(recorder.data, ignore_errors=True)
+        if recorder in cluster.recorders or recorder.data.exists():  # A gateway may have none yet.
+            shutil.rmtree(recorder.data)
     for recorder in recorders:
         recorder.start()
 

@@ -15,9 +15,10 @@ from workshop import Workshop
 MOST_CONNECTIONS = 2000
 
 
-@pytest.mark.parametrize("said", [
-    b"", b"GET /health HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n"])
-def test_idle_connections_give_way_to_a_new_one(make_cluster, said):
+@pytest.mark.parametrize("said, are_many_callers", [
+    (b"", False), (b"", True),
+    (b"GET /health HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n", True)])
+def test_idle_connections_give_way_to_a_new_one(make_cluster, said, are_many_callers):
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     if most_files < 2 * MOST_CONNECTIONS:
         pytest.skip("too few files may be open")
@@ -27,8 +28,8 @@ def test_idle_connections_give_way_to_a_new_one(make_cluster, said):
     with contextlib.ExitStack() as sockets:
         idle = []
         for number in range(MOST_CONNECTIONS + 10):
-            # Each is another caller, so that none is refused for the others' requests.
-            caller = (f"127.1.{number // 250}.{number % 250 + 1}", 0)
+            # Of many callers, none is refused for the others' requests.
+            caller = (f"127.1.{number // 250}.{number % 250 + 1}", 0) if are_many_callers else None
             idle.append(sockets.enter_context(socket.create_connection(address, None, caller)))
             idle[-1].sendall(said)
         Client(cluster).json("GET", "marks")
