@@ -16,3 +16,5 @@ Still open: assembly with no type that only a pointer leads to, and any that doe
 **Cost.** Games must be rebuilt. One that has such an instruction is linked twice. Each reading costs a call and a few bytes of log. A raw `syscall` of another kind now gives `cannot_rerun`, unless `TICKREC_ALLOW_IMPORTS` names `syscall`. A debugger's breakpoint must not be put in the middle of the five bytes of such a jump.
 
 **Test.** `tests/e2e/replay/test_instructions.py::test_a_reading_that_the_world_keeps_is_given_again`, seen to fail without the fix, and `test_an_instruction_with_no_room_for_a_jump_is_given_again`. `test_the_step_that_a_room_dies_in_has_its_readings` was seen to fail too, and so was `test_an_instruction_in_assembly_with_no_size_is_given_again`, whose `untyped` case still is expected to. `tests/e2e/patch/test_older_builds.py` has what e554561's builds still get.
+
+**What is still open.** Expected to fail, in `tests/e2e/replay/test_open_reruns.py`: `test_so_does_one_that_keeps_what_rdtsc_gave`.

@@ -18,3 +18,5 @@ F8 and the list [say what is known](../telling-what-is-verified.md). A second re
 **Cost.** A divergence takes one more short replay to explain.
 
 **Test.** In `tests/e2e/replay/test_outside_state.py`, `test_a_divergence_names_the_outside_state` and `test_a_window_that_does_not_use_the_outside_state_reruns`. The two after them are of what F8 says.
+
+**What is still open.** Expected to fail, in `tests/e2e/replay/test_open_reruns.py`: `test_a_world_that_depends_on_state_outside_it_reruns`.

@@ -145,3 +145,25 @@ def test_a_slow_recorder_that_restarts_alone_refuses_an_expired_token(cluster):
     slow.start()
     wait_until(lambda: "checking" not in connect(slow, token).call("Ping")[1], "it is ready")
     assert "has expired" in connect(slow, token).call("Ping")[1]
+
+
+def test_so_does_one_that_has_heard_the_time_with_no_new_entry(cluster):
+    slow = cluster.recorders[-1]
+    set_calendar(slow, "-1d")
+    token = tomllib.loads(expired_token(cluster.start())[1].read_text())["token"]
+    wait_until(lambda: "has expired" in connect(slow, token).call("Ping")[1], "it has heard")
+    for server in cluster.servers.values():
+        server.kill()
+    slow.start()
+    wait_until(lambda: "checking" not in connect(slow, token).call("Ping")[1], "it is ready")
+    assert "has expired" in connect(slow, token).call("Ping")[1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_and_one_that_has_never_heard_the_keepers(cluster):
+    slow = cluster.init().recorders[-1]
+    set_calendar(slow, "-1d")
+    token = tomllib.loads(expired_token(cluster)[1].read_text())["token"]
+    slow.start()
+    wait_until(lambda: "checking" not in connect(slow, token).call("Ping")[1], "it is ready")
+    assert "has expired" in connect(slow, token).call("Ping")[1]

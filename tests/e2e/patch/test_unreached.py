@@ -56,3 +56,8 @@ def test_leaks_in_other_places_are_not_taken_for_the_same(rerun):
         assert rerun("litter", patch, "--from", 0)["doubt"] == "unexplained_bytes"
     report = rerun("litter", "drafts", "--from", 0, "--ignore", "(unreached)")
     assert report["verdict"] == "equivalent", report
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_harmless_patch_to_a_game_that_leaks_gets_a_verdict(rerun):
+    assert rerun("litter", "drafts", "--from", 0)["verdict"] == "equivalent"

@@ -40,3 +40,21 @@ def test_so_does_one_that_grows_so_large_as_it_plays(serve):
     server.save()
     assert server.describe()["unlogged"] == 0
     server.expect_identical("--full-hash")
+
+
+def test_its_press_is_saved_though_the_room_gives_up_waiting(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    for recorder in cluster.recorders:
+        recorder.signal(signal.SIGSTOP)
+    room = cluster.room("--world-mb=280", "--dirty-pattern=scattered", "--unpaced", "--steps=60",
+                        "--mark=60", "--await-hashes", "--patience-s=1")
+    assert not room.wait_for("ended")[0]["all_saved"]
+    room.wait()
+    for recorder in cluster.recorders:
+        recorder.signal(signal.SIGCONT)
+
+    def saved():
+        cluster.spawn("tickrec", "uplink", "--send-unsent").wait()
+        return [mark for mark in cluster.json("marks")["marks"] if len(mark["holders"]) >= 3]
+    [mark] = wait_until(saved, "the mark is saved")
+    expect_exact(cluster, room, mark["id"])
