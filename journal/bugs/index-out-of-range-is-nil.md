@@ -7,7 +7,7 @@ Kind: verdict. State: fixed.
 
 **Cause.** It read as `nil`, which differs from everything.
 
-**Fix.** It is an error where the source compares that element with a value, at once or by a variable that it never tests. So is a test of a missing `bool`.
+**Fix.** It is an error where the source compares that element with a value, at once or by a variable that it never tests. So is a test of a missing `bool`, but for a loop's condition. A comparison with a neighbour, `list[i] ~= list[i + 1]`, is allowed.
 
 **What failed.** A draft refused every such index, and so `list[9] == nil` and `if list[9] then`, which 0.2.0 answers rightly.
 

@@ -16,9 +16,10 @@ namespace {
 
 using Range = Expressions::Range;
 
-// In the registry. The first two are sets of names.
+// In the registry. The first three are sets of names.
 constexpr const char* kFalseZeros = "tickrec.false_zeros";
 constexpr const char* kConsumedFields = "tickrec.consumed_fields";
+constexpr const char* kComparedFields = "tickrec.compared_fields";
 constexpr const char* kHasUnguardedExpect = "tickrec.has_unguarded_expect";
 constexpr char kElementUse = 0;  // By its address.
 
@@ -48,6 +49,11 @@ class Guards {
   }
 
   const Origins& origins() const { return origins_; }
+  Origins::Names compared_unasked() const {
+    Origins::Names names = compared_names_;
+    std::erase_if(names, [&](std::string_view name) { return asked_names_.contains(name); });
+    return names;
+  }
   bool has_unguarded_expect() const { return has_unguarded_expect_; }
 
   std::string text() {
@@ -72,7 +78,7 @@ class Guards {
   }
 
   void find_conditions(size_t token) {
-    const bool is_expected = at(token) == "(" && at(token - 1) == "expect" &&
+    const bool is_expected = at(token) == "(" && is_among(at(token - 1), {"expect", "assert"}) &&
                              !is_among(at(token - 2), {"function", ".", ":"});
     const bool is_condition =
         is_expected || is_among(at(token), {"if", "elseif", "while", "until"});
@@ -111,9 +117,22 @@ class Guards {
            (at(first - 2) == "type" && at(first - 1) == "(");
   }
 
+  // As in `list[i] ~= list[i + 1]`, where the end of the list is meant to differ.
+  bool is_compared_with_neighbour(size_t last) const {
+    if (at(last) != "]") return false;
+    const size_t first = source_.start_of_path(last), length = source_.partner(last) + 1 - first;
+    const auto names_that_list = [&](size_t other) {
+      return std::ranges::all_of(std::views::iota(size_t{0}, length),
+                                 [&](size_t i) { return at(first + i) == at(other + i); });
+    };
+    return (is_equality(at(last + 1)) && names_that_list(last + 2)) ||
+           (is_equality(at(first - 1)) && names_that_list(source_.start_of_path(first - 2)));
+  }
+
   ElementUse use_of_path(size_t last) const {
     if (is_asked_for(last) || is_among(at(last + 1), {".", ":", "[", "("}))
       return ElementUse::kUnknown;
+    if (at(last + 1) == "do" || is_compared_with_neighbour(last)) return ElementUse::kUnknown;
     if (tested_.contains(last)) return ElementUse::kTested;
     return is_equality(at(last + 1)) || is_equality(at(source_.start_of_path(last) - 1))
                ? ElementUse::kCompared
@@ -176,6 +195,13 @@ void refuse_false_zero(lua_State* lua, int condition, std::string_view origins) 
   }
 }
 
+ElementUse last_element_use(lua_State* lua) {
+  lua_rawgetp(lua, LUA_REGISTRYINDEX, &kElementUse);
+  const auto use = static_cast<ElementUse>(lua_tointeger(lua, -1));
+  lua_pop(lua, 1);
+  return use;
+}
+
 // Given the origins, and then all the values of the operand.
 int pass_on(lua_State* lua) {
   refuse_false_zero(lua, 2, text_at(lua, 1));
@@ -190,6 +216,7 @@ std::string with_guarded_conditions(lua_State* lua, std::string_view source) {
   Guards guards(source);
   for (const std::string_view name : guards.origins().consumed_fields())
     insert(lua, kConsumedFields, name);
+  for (const std::string_view name : guards.compared_unasked()) insert(lua, kComparedFields, name);
   lua_pushboolean(lua, static_cast<int>(guards.has_unguarded_expect()));
   lua_setfield(lua, LUA_REGISTRYINDEX, kHasUnguardedExpect);
   return guards.text();
@@ -217,11 +244,14 @@ void note_element_use(lua_State* lua) {
   lua_rawsetp(lua, LUA_REGISTRYINDEX, &kElementUse);
 }
 
+bool is_compared_unasked(lua_State* lua, int key) {
+  return lua_type(lua, key) == LUA_TSTRING ? has(lua, kComparedFields, text_at(lua, key))
+                                           : last_element_use(lua) == ElementUse::kCompared;
+}
+
 // An empty list has nothing that the check could have missed.
 void refuse_missing_element(lua_State* lua, const types::Value& list, int index) {
-  lua_rawgetp(lua, LUA_REGISTRYINDEX, &kElementUse);
-  const auto use = static_cast<ElementUse>(lua_tointeger(lua, -1));
-  lua_pop(lua, 1);
+  const ElementUse use = last_element_use(lua);
   if (use == ElementUse::kUnknown || list.form() == types::Value::Form::kTable || list.size() == 0)
     return;
   const std::optional<types::Value> first = list.element(0);

@@ -41,5 +41,8 @@ void note_element_use(lua_State* lua);
 // After that `[]` has found no element in that list of the game's. Throws kInvalid if it is
 // misread.
 void refuse_missing_element(lua_State* lua, const types::Value& list, int index);
+// Whether the check compares what that key has just given with a value, and never asks if it is
+// there.
+bool is_compared_unasked(lua_State* lua, int key);
 
 }  // namespace tickrec::rerun

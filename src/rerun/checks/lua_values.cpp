@@ -296,7 +296,7 @@ int index_part(lua_State* lua) {
     const Part& list = list_argument(lua);
     const std::optional<Value> element =
         list.as_list().element(large ? *large : luaL_checkinteger(lua, 2));
-    if (!element) refuse_metamethod(list.as_list(), "__index");
+    if (!element && is_compared_unasked(lua, 2)) refuse_metamethod(list.as_list(), "__index");
     if (!element) refuse_missing_element(lua, list.as_list(), 2);
     push_value(lua, element, list.step);
     return 1;
@@ -307,7 +307,7 @@ int index_part(lua_State* lua) {
   const std::optional<Value> field = field_of(lua, part, {name, length});
   // A misspelt field must not read as nil. This throws, and lists the fields that there are.
   if (!field) part.object.check_path(name);
-  if (!field) refuse_metamethod(object, "__index");
+  if (!field && is_compared_unasked(lua, 2)) refuse_metamethod(object, "__index");
   if (!field && form == Value::Form::kTable) refuse_enum_that_a_script_keeps_by_number(lua, object);
   if (!field && form != Value::Form::kTable) {
     if (std::strpbrk(name, ".[") != nullptr)
@@ -689,7 +689,6 @@ int next_entry(lua_State* lua) {
     for (const int index : {kNextOther, 1, 2}) lua_pushvalue(lua, index);
     lua_call(lua, 2, 2);
     const lua_Integer key = lua_isinteger(lua, -2) != 0 ? lua_tointeger(lua, -2) : 0;
-    if (key != 0 && lua_isnil(lua, kElement)) lua_copy(lua, -1, kElement);
     if (lua_type(lua, -2) == LUA_TSTRING ? is_named_entry(lua, kElement)
                                          : key < 1 || key > lua_tointeger(lua, kLength))
       return 2;

@@ -80,6 +80,9 @@ void Origins::read_assignment(size_t equals) {
       continue;
     }
     add_results(first, names);
+    // A running sum is never nil, so it can be tested only in C's sense.
+    if (source_.at(first) == target && is_among(source_.at(first + 1), {"+", "-"}))
+      names.insert(kBits);
     targets_[first] = target;
     const std::vector<Expressions::Range> operands = source_.operands_from(first);
     first =

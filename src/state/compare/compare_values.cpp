@@ -181,7 +181,7 @@ void compare_moved_globals(Walk& walk, const Match* root, Both<uint64_t> roots) 
   if (std::ranges::all_of(kSides,
                           [&](Side side) { return walk.builds.lone_globals(side).empty(); }))
     return;
-  Both<std::vector<Field>> lone;
+  Both<std::vector<Variable>> lone;
   Both<size_t> in_root{};
   for (const Side side : kSides) {
     if (root != nullptr && root->is_compatible) lone[side] = lone_variables(*root, side);
@@ -190,7 +190,7 @@ void compare_moved_globals(Walk& walk, const Match* root, Both<uint64_t> roots) 
     for (const elf::Symbol* global : walk.builds.lone_globals(side)) {
       const Catalogue::Global* const declared = walk.builds.types(side).global(*global);
       if (declared != nullptr && !declared->is_const && !is_tools_own(*global))
-        add_with_parts({path_name(*global), global->address, declared->type}, lone[side]);
+        add_with_parts({{path_name(*global), global->address, declared->type}}, lone[side]);
     }
   }
   for (const Both<const Field*>& pair : pair_by_name(lone)) {

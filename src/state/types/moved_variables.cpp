@@ -23,29 +23,30 @@ std::string_view last_name(const Field& variable) {
 
 }  // namespace
 
-void add_with_parts(const Field& variable, std::vector<Field>& all) {
+void add_with_parts(const Variable& variable, std::vector<Variable>& all) {
   if (variable.name.empty() || all.size() >= kMostVariables) return;
   all.push_back(variable);
   if (variable.type->kind != Kind::kStruct) return;
   for (const Field& field : variable.type->fields) {
     // The standard library's have reserved names.
     if (!field.name.empty() && !field.name.starts_with('_'))
-      add_with_parts(within(variable, field), all);
+      add_with_parts({within(variable, field), true}, all);
   }
 }
 
-std::vector<Field> lone_variables(const Match& holder, Side side) {
-  std::vector<Field> lone;
+std::vector<Variable> lone_variables(const Match& holder, Side side) {
+  std::vector<Variable> lone;
   for (const Field& field : holder.types[side]->fields) {
-    if (holder.is_new(field, side) && !field.name.starts_with('(')) add_with_parts(field, lone);
+    if (holder.is_new(field, side) && !field.name.starts_with('(')) add_with_parts({field}, lone);
   }
   for (const Match::Member& member : holder.members) {
     const Match& inner = *member.match;
     if (inner.same_bytes || !inner.is_compatible || inner.original().kind != Kind::kStruct ||
         inner.patched().kind != Kind::kStruct)
       continue;
-    for (const Field& field : lone_variables(inner, side)) {
-      if (lone.size() < kMostVariables) lone.push_back(within(*member.fields[side], field));
+    for (const Variable& field : lone_variables(inner, side)) {
+      if (lone.size() < kMostVariables)
+        lone.push_back({within(*member.fields[side], field), field.is_part});
     }
   }
   return lone;
@@ -55,18 +56,19 @@ std::string_view outermost_name(const Field& variable) {
   return std::string_view(variable.name).substr(0, variable.name.find('.'));
 }
 
-std::vector<Both<const Field*>> pair_by_name(const Both<std::vector<Field>>& variables) {
-  std::map<std::string_view, Both<std::vector<const Field*>>> by_name;
+std::vector<Both<const Field*>> pair_by_name(const Both<std::vector<Variable>>& variables) {
+  std::map<std::string_view, Both<std::vector<const Variable*>>> by_name;
   for (const Side side : kSides) {
-    for (const Field& one : variables[side]) by_name[last_name(one)][side].push_back(&one);
+    for (const Variable& one : variables[side]) by_name[last_name(one)][side].push_back(&one);
   }
   std::vector<Both<const Field*>> pairs;
-  for (const Field& ours : variables[kOriginal]) {
+  for (const Variable& ours : variables[kOriginal]) {
     const auto& [own, others] = by_name[last_name(ours)];
     const auto holds_it = [&](const Both<const Field*>& pair) {
       return ours.name.starts_with(pair[kOriginal]->name + ".");
     };
-    if (own.size() == 1 && others.size() == 1 && std::ranges::none_of(pairs, holds_it))
+    if (own.size() == 1 && others.size() == 1 && !(ours.is_part && others.front()->is_part) &&
+        std::ranges::none_of(pairs, holds_it))
       pairs.push_back({&ours, others.front()});
   }
   return pairs;

@@ -6,14 +6,18 @@
 
 namespace tickrec::types {
 
+struct Variable : Field {
+  bool is_part = false;  // Of a struct that is itself new or gone.
+};
+
 // Adds that one and, if it is a struct, its fields at any depth. Their names are paths, and their
 // offsets count from where its own does.
-void add_with_parts(const Field& variable, std::vector<Field>& all);
+void add_with_parts(const Variable& variable, std::vector<Variable>& all);
 // In that form, what only one side of a struct has, in itself or in an inner struct.
-std::vector<Field> lone_variables(const Match& holder, Side side);
+std::vector<Variable> lone_variables(const Match& holder, Side side);
 std::string_view outermost_name(const Field& variable);
 // Those whose last names only they have, without such as "g_" or "m_". A part of one that is paired
-// is left out.
-std::vector<Both<const Field*>> pair_by_name(const Both<std::vector<Field>>& variables);
+// is left out, and so are two parts, as the `x` of two unrelated vectors are.
+std::vector<Both<const Field*>> pair_by_name(const Both<std::vector<Variable>>& variables);
 
 }  // namespace tickrec::types

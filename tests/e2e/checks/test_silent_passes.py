@@ -52,7 +52,9 @@ def find(shop):
     "for i = 0, w.chest.count - 1 do expect(w.chest.items[i] ~= 0) end",
     "expect(not w.kills:has(-1))", "expect(w.use ~= nil)", "expect(w.think ~= 'die')",
     "expect('idle' == w.think and w.pull == 'Door::open')", "expect(w.think == '&idle()')",
-    "expect(w.think:find('idle'))", "if w.seat then expect(w.alive > 0) end",
+    "expect(w.think:find('idle'))",
+    "for _, n in each{[7] = 1, boss = w.alive} do expect(n > 0) end",
+    "if w.seat then expect(w.alive > 0) end",
     "local team = w.winner if team and w.owned then expect(w.alive > 0) end"])
 def test_it_fails_where_the_game_breaks_the_rule(find, body):
     assert find(body, CHECK_FAILED)["step"] == 70
@@ -82,6 +84,7 @@ def test_what_may_mean_two_things_or_nothing_is_an_error(find, body, advice):
     "local t = {on = w.alive} if t.on then end", "local t = {w.alive} if t[1] then end",
     "local function need(x) expect(x) end need(w.alive)", "local need = expect need(w.alive)",
     "local bit = w.alive & 4 if (bit) then end", "expect(w['alive'], 'dead')",
+    "local n = 0 n = n + w.alive expect(n)", "assert(w.alive)",
     "for _, on in ipairs{w.alive} do expect(on) end"])
 def test_a_zero_is_no_condition(find, body):
     error = find(body, COULD_NOT_RUN)["error"]
@@ -106,6 +109,7 @@ def test_other_conditions_keep_their_meaning(find):
     "local kept = w.spare local at for i = 0, 0 do at = i end expect(at)",
     "local seen = {} seen[1] = 0 expect(seen[1] and w.spare == 0)",
     "local seen = {[w.spare] = 0} expect(seen[w.spare], 'none for %d', w.spare)",
+    "expect(w.ammo[1] ~= w.ammo[2] and w.ammo[-1] ~= w.ammo[0]) while w.lamps[2] do end",
     "if last then expect(last ~= step.number) end _G.last = step.number",
     "if last then expect(true) end _G['la' .. 'st'] = true",
     "expect(w.wide ~= -1 and w.wide == 4294967295)",
@@ -137,6 +141,6 @@ def test_what_a_scripts_function_would_give_is_not_guessed(shop):
     game, = shop.build_scripts("""function on_step() end
         hero = setmetatable({id = 1}, {__index = function() return 0 end, __len = math.abs})""")
     file = shop.play(game, 10)
-    shop.tickrec("find", file, *shop.check("expect(w.lua.hero.id == 1)"))
+    shop.tickrec("find", file, *shop.check("expect(w.lua.hero.id == 1 and not w.lua.hero.dead)"))
     for body in "expect(w.lua.hero.hp ~= 0)", "expect(#w.lua.hero == 0)":
         assert "pairs" in shop.json("find", file, *shop.check(body), code=COULD_NOT_RUN)["error"]

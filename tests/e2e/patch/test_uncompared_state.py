@@ -125,8 +125,14 @@ def test_a_field_that_moves_is_still_compared(shop, move, is_undone):
     assert report["verdict"] == "inconclusive" and "step 80" in report["reason"]
 
 
+def test_two_unrelated_vectors_are_not_taken_for_one(shop):
+    game = world("Vec seen; int hp = 0;", "seen.x = ++hp;", "struct Vec { int x = 0, y = 0; };")
+    report = shop.try_patch(game, "Vec seen; int hp = 0;", "int hp = 0; Vec push;", "seen.x =", "")
+    assert report["verdict"] == "equivalent"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_so_is_one_that_moves_behind_a_pointer(shop):
+def test_a_field_that_moves_behind_a_pointer_is_still_compared(shop):
     report = shop.try_patch(MOVER, "int hp = 5;", "struct S { int hp = 5; }* s = new S;",
                             ") hp = 7", ") s->hp = 8")
     assert report["verdict"] != "equivalent"
