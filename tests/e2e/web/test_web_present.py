@@ -1,6 +1,7 @@
 """The page shows no failure as a value, and no old state as the present one."""
 import json
 from contextlib import contextmanager
+from urllib.parse import parse_qs
 
 from selenium.webdriver import Keys
 
@@ -220,7 +221,8 @@ def test_a_comparison_made_afresh_shows_its_own_writes_and_fits_any_window(
             assert browser.driver.execute_script(OUT_OF_REACH) == []
     browser.click("button.afresh")
     browser.expect(".difference h2", "step 1030")
-    here = browser.driver.current_url.split("&step")[0]
+    page, query = browser.driver.current_url.split("?")
+    here = f"{page}?build={parse_qs(query)['build'][0]}&afresh=1"
     for step, path, change in [(1030, "killed", "Step 1030: 10 → 17"),
                                (1150, "killed", "Step 1100: 17 → 18"),
                                (1150, "g_calls", "Step 1150: 249 → 250")]:
