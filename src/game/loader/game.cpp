@@ -104,6 +104,18 @@ const std::optional<std::string>& Game::why_unmarked() const { return library_->
 const char* Game::obstacle() const { return library_->obstacle(); }
 
 std::optional<std::string> Game::take_unrecorded_call() { return library_->take_unrecorded_call(); }
+
+std::vector<uint32_t> Game::interrupted_threads() const {
+  std::vector<uint32_t> numbers;
+  const ingame::ThreadRecord* thread = library_->first_thread();
+  for (uint32_t count = 0; thread != nullptr && count < ingame::kMostThreads; ++count) {
+    if (thread->state == ingame::ThreadRecord::State::kInterrupted)
+      numbers.push_back(thread->number);
+    thread = thread->next;
+  }
+  return numbers;
+}
+
 void Game::allow_import(std::string_view name) { library_->allow_import(name); }
 void Game::use_job_threads() { library_->jobs().use_threads(); }
 

@@ -70,6 +70,8 @@ class Game {
   const char* obstacle() const;
   // An import that it has called, though no room can record that. Each is named once.
   std::optional<std::string> take_unrecorded_call();
+  // The numbers of a server's threads that the last step left in the middle of their work.
+  std::vector<uint32_t> interrupted_threads() const;
   // As if TICKREC_ALLOW_IMPORTS had named it.
   void allow_import(std::string_view name);
   // Lets its parallel loops use several of this machine's cores, which changes no result.

@@ -176,6 +176,8 @@ Library::Library(const std::filesystem::path& path, const elf::File& file, Marks
     file_in_use_ = reinterpret_cast<FileInUse*>(function->address);
   if (const elf::Symbol* const function = file.symbol_named(kRemovedFileSymbol))
     removed_file_ = reinterpret_cast<FileInUse*>(function->address);
+  if (const elf::Symbol* const first = file.symbol_named(kThreadsSymbol))
+    threads_ = reinterpret_cast<const ThreadRecord* const*>(first->address);
   if (definition_.owns_its_memory) io_.keep_held_files();
   if (definition_.grows) io_.note_new_feature();
   const bool swaps_thread_locals =

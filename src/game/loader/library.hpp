@@ -10,6 +10,7 @@
 #include "game/loader/marked_code.hpp"
 #include "game/loader/obstacles.hpp"
 #include "game/runtime/exchange.hpp"
+#include "game/runtime/thread_table.hpp"
 
 namespace tickrec::game {
 
@@ -52,6 +53,9 @@ class Library {
   uint64_t call(ingame::Call call, uint64_t first = 0, uint64_t second = 0, uint64_t third = 0);
   const char* file_in_use() const { return file_in_use_ != nullptr ? file_in_use_() : nullptr; }
   const char* removed_file() const { return removed_file_ != nullptr ? removed_file_() : nullptr; }
+  const ingame::ThreadRecord* first_thread() const {
+    return threads_ != nullptr ? *threads_ : nullptr;
+  }
 
  private:
   Library(const std::filesystem::path& path, const elf::File& file, Marks marks);
@@ -68,6 +72,7 @@ class Library {
   Bytes initial_globals_;
   ingame::FileInUse* file_in_use_ = nullptr;
   ingame::FileInUse* removed_file_ = nullptr;
+  const ingame::ThreadRecord* const* threads_ = nullptr;
 };
 
 }  // namespace tickrec::game

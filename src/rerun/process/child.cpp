@@ -79,6 +79,16 @@ class Child {
     answer_.set_is_unrecorded(is_unrecorded);
     answer_.set_cause(static_cast<uint32_t>(cause));
     answer_.set_error(text);
+    if (game_ && trap == 0) answer_.set_unrecorded_call(game_->take_unrecorded_call().value_or(""));
+    send_answer();
+  }
+
+  // The game is about to die, perhaps only because that call has failed in the sandbox.
+  void report_unrecorded_call() {
+    const auto call = watches_imports_ ? game_->take_unrecorded_call() : std::nullopt;
+    if (!call) return;
+    answer_.Clear();
+    answer_.set_unrecorded_call(*call);
     send_answer();
   }
 
@@ -102,6 +112,7 @@ class Child {
         return false;
       case Order::ALLOW_IMPORTS:
         for (const std::string& name : order.allowed_imports()) game_->allow_import(name);
+        watches_imports_ = true;
         return false;
       case Order::READINGS:
         readings_.append(order.readings());
@@ -142,6 +153,7 @@ class Child {
     for (const auto& [name, digest] : game_->io().other_settings())
       (*answer_.mutable_other_settings())[printable(name)] = digest;
     answer_.set_has_left_other_files(game_->io().has_left_other_files());
+    for (const uint32_t thread : game_->interrupted_threads()) answer_.add_busy_threads(thread);
     describe_step(order);
     return true;
   }
@@ -315,14 +327,16 @@ class Child {
   std::optional<capture::Hasher> hasher_;
   std::optional<AbsentChunks> absent_;
   std::vector<uint32_t> changed_;
+  bool watches_imports_ = false;
   bool is_unwatched_ = false;
   bool has_departed_ = false;
 };
 
 // Only the game's code has traps, so the handler interrupts nothing of the child's own.
-void report_traps_to(Child& child) {
+void report_faults_to(Child& child) {
   static Child* reporter = nullptr;
   reporter = &child;
+  sort_signals_by_sender([] { reporter->report_unrecorded_call(); });
   struct sigaction action{};
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;
   action.sa_sigaction = [](int signal, siginfo_t* info, void* context) {
@@ -344,16 +358,15 @@ void run_child(std::optional<uint64_t> memory_bytes, bool debuggable) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);  // A game that loops never finds the channel closed.
   std::setvbuf(stdout, nullptr, _IOLBF, BUFSIZ);  // A crash must not lose what the game printed.
   if (debuggable) prctl(PR_SET_PTRACER, getppid());
-  if (!debuggable) sort_signals_by_sender();
   capture::ensure_signal_stack();  // A handler must leave nothing on the game's.
   // A debugger's breakpoints go into the original code.
   Child child(debuggable ? game::Marks::kNone : game::Marks::kIfPossible);
-  if (!debuggable) report_traps_to(child);
+  if (!debuggable) report_faults_to(child);
   try {
     try {
       if (memory_bytes) {
-        ask_before_starting_threads(Fd(kThreadsFd));
-        enter_sandbox({library_path(), "/proc/self/pagemap"}, *memory_bytes);
+        const bool is_supervised = ask_before_starting_threads(Fd(kThreadsFd));
+        enter_sandbox({library_path(), "/proc/self/pagemap"}, *memory_bytes, is_supervised);
       }
       child.serve();
     } catch (const game::Unrecorded& error) {

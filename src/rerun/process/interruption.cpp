@@ -22,6 +22,8 @@ constexpr std::array kOrdersToEnd = {SIGHUP,  SIGINT,  SIGQUIT, SIGTERM,
                                      SIGUSR1, SIGUSR2, SIGALRM, SIGXCPU};
 constexpr int kShellsCodeForSignals = 128;
 
+void (*before_own_fault)() = nullptr;
+
 bool is_among(const auto& signals, int signal) { return std::ranges::count(signals, signal) > 0; }
 
 void on_fatal_signal(int signal, siginfo_t* info, void* context) { end_by(signal, *info, context); }
@@ -67,7 +69,8 @@ bool is_frozen(pid_t pid) {
 
 }  // namespace
 
-void sort_signals_by_sender() {
+void sort_signals_by_sender(void (*last_words)()) {
+  before_own_fault = last_words;
   struct sigaction action{};
   action.sa_sigaction = on_fatal_signal;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;
@@ -80,6 +83,7 @@ void end_by(int signal, const siginfo_t& info, const void* context) {
   ingame::put_off_if_in_outside_job(info, context);
   const bool is_own = info.si_code <= SI_USER ? info.si_pid == getpid() : is_fault;
   if (is_own && !is_fault) exit_for_own_signal(signal);
+  if (is_own && before_own_fault != nullptr) before_own_fault();
   const int last = is_fault && !is_own ? SIGTERM : signal;
   std::signal(last, SIG_DFL);
   std::raise(last);

@@ -34,8 +34,9 @@ auto despite_interruptions(const auto& rerun) {
 }
 
 // For the game's process. From here on, a signal that another process sends it ends it in a way
-// that is_from_outside(), and one that it sends itself does not.
-void sort_signals_by_sender();
+// that is_from_outside(), and one that it sends itself does not. `last_words` is called before a
+// fault of its own ends it.
+void sort_signals_by_sender(void (*last_words)());
 // The same, for a handler that has no use for the signal. It takes effect when that returns.
 void end_by(int signal, const siginfo_t& info, const void* context);
 // Ends the game's process for a signal of its own that would pass for another's.

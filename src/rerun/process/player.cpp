@@ -175,19 +175,28 @@ std::string Player::how_it_ended() {
   return end.describe();
 }
 
+// A game that has outlived the same refusal before does not stop for it.
+void Player::throw_if_refused_in(Step step) const {
+  if (!options_.is_patch || !thread_limit_) return;
+  if (const auto call = thread_limit_->first_refused_in(step)) throw RefusedCall(*call);
+}
+
 Answer Player::receive(std::string_view occasion) {
+  const auto did_not_start = [this](const std::string& why) {
+    throw_if_refused_in(Step(0));
+    return GameDidNotStart(why);
+  };
   const os::Duration timeout =
       options_.start_timeout.value_or(std::max(kStartTimeout, options_.step_timeout));
   try {
     Answer answer = receive_within(timeout);
-    if (static_cast<Cause>(answer.cause()) == Cause::kRefused)
-      throw GameDidNotStart(answer.error());
+    if (static_cast<Cause>(answer.cause()) == Cause::kRefused) throw did_not_start(answer.error());
     if (answer.cause() != 0) throw Error(static_cast<Cause>(answer.cause()), answer.error());
     return answer;
   } catch (const Channel::Closed&) {
-    throw GameDidNotStart(fmt::format("the game crashed {}: it {}", occasion, how_it_ended()));
+    throw did_not_start(fmt::format("the game crashed {}: it {}", occasion, how_it_ended()));
   } catch (const Channel::TimedOut&) {
-    throw GameDidNotStart(fmt::format("the game hung for {} {}", text_of(timeout), occasion));
+    throw did_not_start(fmt::format("the game hung for {} {}", text_of(timeout), occasion));
   }
 }
 
@@ -196,6 +205,7 @@ Answer Player::receive_step(Step step, bool is_known_to_finish) {
       options_.step_timeout *
       (is_known_to_finish && step != options_.stalled_step ? kTimeoutsForFinishedStep : 1);
   const auto crashed = [&](const std::string& why, uint64_t trap = 0) {
+    if (trap == 0) throw_if_refused_in(step);
     return Stopped(
         {Stop::Kind::kCrashed, step, fmt::format("crashed in step {} ({})", step, why), trap});
   };
@@ -207,6 +217,7 @@ Answer Player::receive_step(Step step, bool is_known_to_finish) {
     throw crashed("it " + how_it_ended());
   } catch (const Channel::TimedOut&) {
     kill();
+    throw_if_refused_in(step);
     throw Stopped({Stop::Kind::kHung, step,
                    fmt::format("was still in step {} after {}", step, text_of(timeout))});
   }

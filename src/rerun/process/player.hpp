@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/process.hpp"
+#include "base/step_record.hpp"
 #include "game/elf/file.hpp"
 #include "rerun/process/channel.hpp"
 #include "rerun/process/player.pb.h"
@@ -29,6 +30,8 @@ struct PlayerOptions {
   bool sandboxed = true;
   std::map<std::string, std::string> environment;  // All that a sandboxed child has.
   std::shared_ptr<const Bytes> usual_readings;     // See game::GameIo::simulate_other_play().
+  // Of the step in which the live room died. They answer what its own readings do not.
+  std::shared_ptr<const StepRecord> rest_of_last_step;
   std::shared_ptr<const Imports> allowed_imports;  // For a patch. If null, any are.
   // These vary what rdtsc and its kin give: see ingame::ResultsStart.
   bool invents_other_results = false;
@@ -85,6 +88,7 @@ class Player {
   void start(int world_fd);
   Answer receive_within(os::Duration timeout);
   std::string how_it_ended();
+  void throw_if_refused_in(Step step) const;
 
   const PlayerOptions options_;
   Fd library_;

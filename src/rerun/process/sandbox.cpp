@@ -46,6 +46,13 @@ constexpr std::array kIgnoredCalls = {
     SYS_getdents64, SYS_msync, SYS_truncate, SYS_symlinkat, SYS_utimensat, SYS_chdir, SYS_fchdir,
     SYS_chown, SYS_fchown, SYS_lchown, SYS_fchownat, SYS_umask, SYS_fadvise64, SYS_sync,
     SYS_syncfs, SYS_sync_file_range, SYS_sendfile, SYS_copy_file_range};
+constexpr std::array kNotedCalls = {
+#ifndef TICKREC_SANITIZED
+    SYS_pipe, SYS_pipe2,
+#endif
+    SYS_socket, SYS_socketpair, SYS_eventfd2, SYS_epoll_create, SYS_epoll_create1,
+    SYS_timerfd_create, SYS_timer_create, SYS_signalfd4, SYS_inotify_init, SYS_inotify_init1,
+    SYS_shmget, SYS_sysinfo, SYS_mlock};
 // clang-format on
 
 constexpr uint64_t kIoctlTypeMask = 0xff00;
@@ -146,7 +153,7 @@ void check(int result) {
   fail_errno("confine the game's process with seccomp");
 }
 
-void load_filter() {
+void load_filter(bool is_supervised) {
   const std::unique_ptr<void, void (*)(void*)> filter(seccomp_init(SCMP_ACT_ERRNO(EPERM)),
                                                       seccomp_release);
   TICKREC_ASSERT(filter != nullptr);
@@ -160,6 +167,10 @@ void load_filter() {
   for (const int call : kHarmlessCalls) always(SCMP_ACT_ALLOW, call);
   for (const int call : kPathCalls) always(SCMP_ACT_TRAP, call);
   for (const int call : kIgnoredCalls) always(SCMP_ACT_ERRNO(0), call);
+  // With no tracer this refuses too, but unlike an error it lets the other filter ask first.
+  for (const int call : kNotedCalls) {
+    if (is_supervised) always(SCMP_ACT_TRACE(0), call);
+  }
   for (const int command : {F_GETFD, F_SETFD, F_GETFL, F_SETFL})  // As fdopen() needs.
     allow_if(SYS_fcntl, 1, kIoctlMask, command);
   for (const int command : {F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW}) {
@@ -186,7 +197,10 @@ void load_filter() {
 
 }  // namespace
 
-void enter_sandbox(const std::vector<std::string>& readable, uint64_t memory_bytes) {
+std::span<const int> noted_calls() { return kNotedCalls; }
+
+void enter_sandbox(const std::vector<std::string>& readable, uint64_t memory_bytes,
+                   bool is_supervised) {
   for (const std::string& path : readable) {
     const int fd = open(path.c_str(), O_RDONLY | O_CLOEXEC);
     if (fd >= 0) opened_files.push_back({path, fd});
@@ -202,7 +216,7 @@ void enter_sandbox(const std::vector<std::string>& readable, uint64_t memory_byt
 #ifndef TICKREC_SANITIZED                    // A sanitizer reserves terabytes.
   limit(RLIMIT_AS, memory_bytes);
 #endif
-  load_filter();
+  load_filter(is_supervised);
 }
 
 }  // namespace tickrec::rerun

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,11 @@ namespace tickrec::rerun {
 // signal another process, or open anything but `readable`. Other paths lead to pretended_disk.hpp,
 // and other system calls fail with EPERM.
 // `memory_bytes` bounds its address space. Needs no privilege. Throws kSystem.
-void enter_sandbox(const std::vector<std::string>& readable, uint64_t memory_bytes);
+// If it `is_supervised`, it is the parent that gives EPERM for the noted_calls().
+void enter_sandbox(const std::vector<std::string>& readable, uint64_t memory_bytes,
+                   bool is_supervised);
+
+// Refused calls that hardly ever fail in a room, so that a game may count on them.
+std::span<const int> noted_calls();
 
 }  // namespace tickrec::rerun

@@ -90,6 +90,14 @@ class UnrecordableCall : public Unrecorded {
   std::string import_;
 };
 
+// A patch has stopped just after a call that fails only in the sandbox.
+class RefusedCall : public Unrecorded {
+ public:
+  explicit RefusedCall(std::string_view call)
+      : Unrecorded(
+            fmt::format("stops after it calls {}, which only a re-run's sandbox refuses", call)) {}
+};
+
 // The recorded build has done so in the step in which the live room died, which never got that far.
 class PastLiveRoomsDeath : public Unrecorded {
  public:

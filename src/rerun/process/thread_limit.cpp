@@ -8,11 +8,15 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 
+#include <algorithm>
 #include <cstring>
 #include <memory>
 
 #include "base/error.hpp"
+#include "game/runtime/exchange.hpp"
+#include "rerun/process/sandbox.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -56,16 +60,20 @@ bool has_room_for_a_thread(pid_t pid) {
 
 }  // namespace
 
-void ask_before_starting_threads(Fd socket) {
+bool ask_before_starting_threads(Fd socket) {
   const std::unique_ptr<void, void (*)(void*)> filter(seccomp_init(SCMP_ACT_ALLOW),
                                                       seccomp_release);
   TICKREC_ASSERT(filter != nullptr);
   seccomp_attr_set(filter.get(), SCMP_FLTATR_CTL_SSB, 1);  // As for the sandbox's own filter.
-  if (seccomp_rule_add_array(filter.get(), SCMP_ACT_NOTIFY, SYS_clone, 0, nullptr) != 0 ||
+  const auto asks_about = [&](int call) {
+    return seccomp_rule_add_array(filter.get(), SCMP_ACT_NOTIFY, call, 0, nullptr) == 0;
+  };
+  if (!asks_about(SYS_clone) || !std::ranges::all_of(noted_calls(), asks_about) ||
       seccomp_load(filter.get()) != 0)
-    return;
+    return false;
   const Fd questions(seccomp_notify_fd(filter.get()), "limit the game's threads");
   send_descriptor(socket.get(), questions.get());
+  return true;
 }
 
 ThreadLimit::ThreadLimit(Fd socket, pid_t pid)
@@ -76,7 +84,30 @@ ThreadLimit::ThreadLimit(Fd socket, pid_t pid)
 
 ThreadLimit::~ThreadLimit() { eventfd_write(ending_.get(), 1); }
 
-void ThreadLimit::answer() const {
+std::optional<std::string> ThreadLimit::first_refused_in(Step step) const {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [call, first] : first_refusals_) {
+    if (first != step) continue;
+    const std::unique_ptr<char, void (*)(void*)> name(
+        seccomp_syscall_resolve_num_arch(SCMP_ARCH_NATIVE, call), std::free);
+    if (name != nullptr) return name.get();
+  }
+  return std::nullopt;
+}
+
+// The game runs ahead of its answers, so only its memory tells which step it is in.
+void ThreadLimit::note_refusal(int call) {
+  uint64_t step = 0;
+  const iovec here{&step, sizeof step};
+  const iovec there{
+      reinterpret_cast<void*>(ingame::kExchangeAddress + offsetof(ingame::Exchange, step)),
+      sizeof step};
+  if (process_vm_readv(pid_, &here, 1, &there, 1, 0) != sizeof step) return;
+  const std::scoped_lock lock(mutex_);
+  first_refusals_.emplace(call, Step(step));
+}
+
+void ThreadLimit::answer() {
   const auto has_input = [this](const Fd& fd) {
     pollfd ready[] = {{fd.get(), POLLIN}, {ending_.get(), POLLIN}};
     return TEMP_FAILURE_RETRY(poll(ready, 2, -1)) > 0 && ready[1].revents == 0 &&
@@ -87,8 +118,12 @@ void ThreadLimit::answer() const {
     seccomp_notif question{};
     if (ioctl(questions.get(), SECCOMP_IOCTL_NOTIF_RECV, &question) != 0) continue;
     seccomp_notif_resp reply{.id = question.id, .error = -EAGAIN};
-    if (has_room_for_a_thread(pid_))
+    if (question.data.nr != SYS_clone) {
+      reply.error = -EPERM;
+      note_refusal(question.data.nr);
+    } else if (has_room_for_a_thread(pid_)) {
       reply = {.id = question.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
+    }
     ioctl(questions.get(), SECCOMP_IOCTL_NOTIF_SEND, &reply);
   }
 }

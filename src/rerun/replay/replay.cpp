@@ -208,7 +208,9 @@ void Replay::order_steps() {
     Order order = order_for(Order::STEP, ++ordered_);
     const StepRecord& live = opening_.log_cursor.at(ordered_);
     order.set_actions(live.actions);
-    order.set_readings(live.readings);
+    const auto& rest = options_.player.rest_of_last_step;
+    order.set_readings(rest && rest->step == ordered_ ? rest->readings + live.readings
+                                                      : live.readings);
     if (options_.watch_once_it_departs && live.hash && live.messages) {
       order.mutable_live()->set_hash(static_cast<uint64_t>(*live.hash));
       order.mutable_live()->set_digest(static_cast<uint64_t>(*live.messages));

@@ -13,6 +13,8 @@ namespace {
 
 // Each play's process is sent them in one message.
 constexpr size_t kMostUsualBytes = 16 << 20;
+// They go in one message with the step's own.
+constexpr size_t kMostBytesInStep = 4 << 20;
 // Each of a long play's 30,000 steps has its own.
 constexpr size_t kMostRandomBytes = 4096;
 
@@ -71,7 +73,33 @@ std::vector<Reading> last_readings(const std::deque<StepRecord>& recorded,
   return kept;
 }
 
+void append_new_dice(Bytes& packed, const std::vector<Reading>& dice, std::mt19937_64& random) {
+  for (Reading reading : dice) {
+    Bytes bytes(reading.answer.size(), '\0');
+    std::ranges::generate(bytes, [&] { return static_cast<char>(random()); });
+    reading.answer = bytes;
+    append_reading(packed, reading);
+  }
+}
+
 }  // namespace
+
+Bytes rest_of_last_step(std::deque<StepRecord> recorded) {
+  const Bytes own = std::exchange(recorded.back().readings, {});
+  std::set<BytesView> read;  // Runs of bytes must not overlap.
+  for (const Reading& reading : unpack_readings(own)) {
+    if (reading.kind == ReadingKind::kWritten) append_reading(recorded.back().readings, reading);
+    if (reading.kind == ReadingKind::kBytes) read.insert(reading.path);
+  }
+  Bytes packed;
+  for (const Reading& reading : last_readings(recorded, looks_at_a_file, kMostBytesInStep)) {
+    if (reading.kind != ReadingKind::kBytes || !read.contains(reading.path))
+      append_reading(packed, reading);
+  }
+  std::mt19937_64 random(recorded.back().step.number());
+  append_new_dice(packed, last_readings(recorded, takes_random_bytes, kMostRandomBytes), random);
+  return packed;
+}
 
 Bytes usual_readings(const std::deque<StepRecord>& recorded, Recording& /*recording*/) {
   Bytes packed;
@@ -92,12 +120,7 @@ LaterReadings::LaterReadings(const std::deque<StepRecord>& recorded)
 
 Bytes LaterReadings::next() {
   Bytes packed = clock_ = clock_after(clock_, step_us_);
-  for (Reading reading : dice_) {
-    Bytes bytes(reading.answer.size(), '\0');
-    std::ranges::generate(bytes, [this] { return static_cast<char>(random_()); });
-    reading.answer = bytes;
-    append_reading(packed, reading);
-  }
+  append_new_dice(packed, dice_, random_);
   return packed;
 }
 

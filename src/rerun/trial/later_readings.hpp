@@ -13,6 +13,10 @@ namespace tickrec::rerun {
 // Of each file, as it was last seen. One that the game has changed since is not known.
 Bytes usual_readings(const std::deque<StepRecord>& recorded, Recording& recording);
 
+// The room died in the last of them. Gives what that step might have gone on to read: files as
+// they were last seen, and new random bytes. They go before the step's own readings.
+Bytes rest_of_last_step(std::deque<StepRecord> recorded);
+
 // For the steps after the recording. The clock runs on, and there are new random bytes.
 class LaterReadings {
  public:

@@ -6,6 +6,7 @@
 #include "graft/obstacle.hpp"
 #include "rerun/trial/allowed_imports.hpp"
 #include "rerun/trial/graft_method.hpp"
+#include "rerun/trial/later_readings.hpp"
 #include "rerun/trial/own_world_methods.hpp"
 
 namespace tickrec::rerun {
@@ -24,9 +25,26 @@ Snapshot restore_beside(const types::Program& patched, Recording& recording, con
   return recorded_at(recording, trial.steps, trial, &checkpoint_step);
 }
 
-PlayerOptions for_patch(PlayerOptions player, const format::SessionInfo& session) {
+// A fix of a crash has to finish the step in which the live room died.
+std::shared_ptr<const StepRecord> rest_of_unfinished_step(Recording& recording, StepRange steps,
+                                                          LogCursor log) {
+  constexpr uint64_t kSecondsLookedAt = 30;
+  if (steps.count() == 1 || recording.unfinished_step_after(steps.last - 1) == nullptr)
+    return nullptr;
+  const Step recent = steps.last - kSecondsLookedAt * recording.session().steps_per_second();
+  for (; steps.first < recent; ++steps.first) {
+    log.at(steps.first);
+    log.forget_before(steps.first);
+  }
+  return std::make_shared<StepRecord>(
+      StepRecord{.step = steps.last, .readings = rest_of_last_step(log.take(steps))});
+}
+
+PlayerOptions for_patch(const Trial& trial, Recording& recording, const Snapshot& recorded) {
+  PlayerOptions player = trial.player;
   player.is_patch = true;
-  player.allowed_imports = imports_allowed_in(session);
+  player.allowed_imports = imports_allowed_in(recording.session());
+  player.rest_of_last_step = rest_of_unfinished_step(recording, trial.steps, recorded.log_cursor);
   return player;
 }
 
@@ -41,7 +59,7 @@ Occasion::Occasion(Recording& recording, const Trial& trial)
       trial(trial),
       patched(std::make_shared<types::Program>(trial.patched.value())),
       recorded(restore_beside(*patched, recording, trial, checkpoint_step)),
-      patch_player(for_patch(trial.player, recording.session())) {
+      patch_player(for_patch(trial, recording, recorded)) {
   const std::string &name = patched->definition().name,
                     &recorded_name = recorded.program->definition().name;
   if (name != recorded_name) {

@@ -1,6 +1,7 @@
 #include "rerun/trial/patch_run.hpp"
 
 #include "base/text.hpp"
+#include "rerun/trial/busy_threads.hpp"
 #include "rerun/trial/instruction_doubts.hpp"
 #include "rerun/trial/intervals.hpp"
 #include "rerun/trial/patched_pair.hpp"
@@ -71,6 +72,7 @@ Report play(const Occasion& occasion, const PatchedStart& start) {
   }
   Report report = play_pair(occasion.recording, trial, later, occasion.patch_player, note);
   if (!report.doubt) instructions.vouch_for(occasion, start, report);
+  doubt_endless_work(occasion, start, report);
   return report;
 }
 

@@ -20,6 +20,10 @@ constexpr uint64_t kBytesCopiedInAStep = limits::kMiB;
 constexpr int kSlowestPatch = 4;
 
 Doubt doubt_about(const Unrecorded& unrecorded) {
+  if (dynamic_cast<const RefusedCall*>(&unrecorded) != nullptr) {
+    return {Doubt::Kind::kUnrecorded, fmt::format("the patch {}.", unrecorded.what_it_does()),
+            "Have the game carry on if that call fails."};
+  }
   const bool is_a_call = dynamic_cast<const UnrecordableCall*>(&unrecorded) != nullptr;
   return {Doubt::Kind::kUnrecorded, fmt::format("the patch {}.", unrecorded.what_it_does()),
           is_a_call

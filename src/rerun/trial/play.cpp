@@ -1,6 +1,7 @@
 #include "rerun/trial/play.hpp"
 
 #include "base/text.hpp"
+#include "rerun/trial/busy_threads.hpp"
 #include "rerun/trial/server_inputs.hpp"
 
 namespace tickrec::rerun {
@@ -51,10 +52,17 @@ std::optional<Ending> test(Check& check, const Sight& sight, std::string_view wh
 Ending play_steps(Replay& replay, const Contender& build, const Play& play, Check* check,
                   const std::function<void()>& keep_going) {
   Ending ending{kFinished};
+  BusyThreads busy;
   try {
     for (;; replay.advance()) {
       ending.step = replay.step();
       if (ending.step.number() % kStepsBetweenReports == 0) keep_going();
+      busy.note(replay);
+      if (const std::optional<Stop> hang = busy.overdue(replay.player().options().step_timeout))
+        return {.kind = kStopped,
+                .step = hang->step,
+                .how = fmt::format("{} {}", hang->how, play.where),
+                .is_busy = true};
       if (ending.step == replay.steps().first) run_counters_out(replay, play);
       if (build.watch && ending.step >= play.first_checked) build.watch(replay.world());
       if (check == nullptr) {

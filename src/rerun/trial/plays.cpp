@@ -77,6 +77,7 @@ Plays::Plays(Recording& recording, const Trial& trial, const PatchedStart& start
   player_.usual_readings = std::make_shared<Bytes>(usual_readings(window_.records, recording));
   window_.records = to_vary(session_, std::move(window_.records));
   player_.allowed_imports = patch_player.allowed_imports;
+  player_.rest_of_last_step = patch_player.rest_of_last_step;
   builds_.patched.side_globals = side_globals_of(*start.patched.program, start.started_afresh);
 }
 

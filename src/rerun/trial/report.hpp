@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,7 @@ struct StepDifference {
 struct Side {
   std::optional<Stop> stop;
   std::optional<CheckResult> check;
+  std::set<uint32_t> busy_threads;  // After the last step that it finished.
 
   // The first step in which it failed its check or stopped.
   std::optional<Step> first_failure() const;

@@ -14,8 +14,13 @@ Runner::Runner(const Trial& trial) : trial(trial) {
 }
 
 void Runner::advance() {
+  const auto note_busy_threads = [this] {
+    busy_threads = {replay->answer().busy_threads().begin(), replay->answer().busy_threads().end()};
+  };
   try {
+    note_busy_threads();
     replay->advance();
+    note_busy_threads();
     exit = replay->exit();
     if (trial.progress) trial.progress(replay->step(), trial.steps);
   } catch (const Stopped& stopped) {
@@ -28,7 +33,9 @@ void Runner::look() {
   if (check && replay->step() >= trial.first_checked) check->look_at(replay->sight());
 }
 
-Side Runner::side() const { return {stop, check ? std::optional(check->result()) : std::nullopt}; }
+Side Runner::side() const {
+  return {stop, check ? std::optional(check->result()) : std::nullopt, busy_threads};
+}
 
 void advance_original(Runner& original, Recording& recording) {
   const bool finished_live = original.replay->next_record().messages.has_value();

@@ -19,6 +19,7 @@ struct Runner {
   std::optional<Replay> replay;
   std::optional<Stop> stop;
   std::optional<ServerExit> exit;
+  std::set<uint32_t> busy_threads;
 };
 
 // As Runner::advance(), for the recorded build. If it stops where the live room did not, it has

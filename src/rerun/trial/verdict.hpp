@@ -36,6 +36,7 @@ struct Doubt {
     kDecoder,           // A server decodes other inputs than those that a re-run gives it.
     kExit,              // A server ends with code 0, where the original does not.
     kUnconfirmed,       // The play in the patch's own room could not be finished.
+    kEndlessWork,       // A server's thread does not finish its work, where the original failed.
   };
 
   Kind kind;

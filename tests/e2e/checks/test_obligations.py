@@ -106,3 +106,12 @@ def test_a_fix_is_not_said_to_fail_if_it_fails_nothing_from_earlier(shop):
 def test_a_batch_with_no_build_passes_a_crash_that_happens_again(shop):
     file = shop.play(shop.build(world("", "if (n == 50) __builtin_trap();")), 99, crashes=True)
     assert shop.json("batch", file)["passed"] == 1
+
+
+@pytest.mark.parametrize("read", [
+    'access("stop.flag", F_OK)', 'getenv("DEBUG_AI") != nullptr', "getrandom(&dice, 4, 0)"])
+def test_a_fix_of_a_crash_can_finish_a_step_that_goes_on_to_read(shop, read):
+    game = world("int seen = 0, dice = 0;", f"if (actions.size() > 0) abort(); seen = {read};",
+                 headers=["cstdlib", "sys/random.h", "unistd.h"])
+    assert verdicts_of(shop, game, [("abort()", "++dice"), ("abort()", "__builtin_trap()")], 99,
+                       [(50, INPUT, 1, "hit")], crashes=True) == ["proved", "crashed"]

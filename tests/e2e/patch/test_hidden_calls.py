@@ -110,3 +110,23 @@ def test_nor_on_a_session_that_does_not_say_what_its_room_allowed(shop):
                        options=["-O2", "-fvisibility=hidden"])
     check = shop.check("expect(step.number ~= 180 or w.health ~= 100)")
     assert shop.prove(OLDER / "caller.tickrec", patch, *check)["verdict"] != "proved"
+
+
+@pytest.mark.parametrize("call, words", [
+    ("if (socket(AF_INET, SOCK_DGRAM, 0) < 0) abort();", "calls socket"),
+    ("if (getppid() < 0) abort();", "calls getppid"),
+    ("tickrec::OutsideWorld outside; int ends[2]; if (pipe(ends) != 0) exit(1);", "calls pipe")],
+    ids=["socket", "other", "scope"])
+def test_a_patch_that_stops_for_a_call_that_only_the_sandbox_refuses_does_not_crash(
+        shop, call, words):
+    game = world("int hp = 1;", "if (n == 80) { /* more */ }",
+                 headers=["cstdlib", "sys/socket.h", "unistd.h"])
+    report = shop.try_patch(game, "/* more */", call)
+    assert report["verdict"] == "inconclusive" and words in report["reason"]
+
+
+def test_one_that_has_outlived_that_refusal_does(shop):
+    game = world("int hp = 1;", """
+        { tickrec::OutsideWorld outside; close(socket(AF_INET, SOCK_DGRAM, 0)); }
+        if (n == 80) { /* more */ }""", headers=["cstdlib", "sys/socket.h", "unistd.h"])
+    assert shop.try_patch(game, "/* more */", "abort();")["verdict"] == "crashed"

@@ -61,3 +61,22 @@ def test_a_patch_to_the_decoder_is_not_called_identical(desk):
     desk.tickrec("batch", file, "--build", patch, "--quick", code=CANNOT_BE_TESTED)
     harmless = build(desk, edited(SERVER, "return byte", "return byte % 201"))
     desk.tickrec("rerun", file, "--build", harmless)
+
+
+SEATS = edited(CRASHING, "tickrec_end_step(), ", "", "int main", """
+    long looks;
+    __attribute__((noipa)) int is_taken(void) { return ++looks < LOOKS; }
+    void find_seat(void) { while (is_taken()) {} }
+    int main""", "int position", "void find_seat(void);\nint position")
+
+
+def test_an_endless_loop_fixes_no_crash_but_long_work_may(desk):
+    def with_looks(count, instead="find_seat()"):
+        return build(desk, edited(SEATS, "LOOKS", count, "++*partner", instead))
+
+    file = desk.record(with_looks("0", "++*partner"), code=None).file
+    endless = [file, "--build", with_looks("1L << 62")]
+    desk.tickrec("batch", *endless, "--quick", code=CANNOT_BE_TESTED)
+    proof = desk.json("prove", *endless, "--step-timeout", "2s", code=INCONCLUSIVE)
+    assert proof["doubt"] == "endless_work"
+    desk.tickrec("batch", file, "--build", with_looks("50000000"), "--quick")
