@@ -114,7 +114,7 @@ def test_nor_on_a_session_that_does_not_say_what_its_room_allowed(shop):
 
 @pytest.mark.parametrize("call, words", [
     ("if (socket(AF_INET, SOCK_DGRAM, 0) < 0) abort();", "calls socket"),
-    ("if (getppid() < 0) abort();", "calls getppid"),
+    ("if (getpgrp() < 0) abort();", "calls getpgrp"),
     ("tickrec::OutsideWorld outside; int ends[2]; if (pipe(ends) != 0) exit(1);", "calls pipe")],
     ids=["socket", "other", "scope"])
 def test_a_patch_that_stops_for_a_call_that_only_the_sandbox_refuses_does_not_crash(
