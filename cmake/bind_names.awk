@@ -4,6 +4,7 @@
 #   export NAME KIND                KIND has "unique", and "bound" if the file looks in itself first.
 #   hide NAME                       The program has it, and does not export it.
 #   symbol NAME TYPE                Of the file's joined object, with nm's letter.
+# A line of "also NUMBER SCOPE..." says that another module needs that file, and has this scope.
 # Lines of "relocate NUMBER" give the order in which the loader looks up the files' names.
 # It writes lists for objcopy into the folder `to`: NUMBER.weak, NUMBER.local and NUMBER.renamed
 # for each object, and NUMBER.restored for the linked whole.
@@ -12,13 +13,36 @@ function defines(file, name) { return (file, name) in type && type[file, name] !
 
 function offers(file, name) { return (file, name) in kind && (file == 0 || defines(file, name)) }
 
-# The first file in this one's scope that has the name, or -1 if it is none of the server's.
-function found_by(file, name,    place) {
-  if (defines(file, name) && (!offers(file, name) || kind[file, name] ~ /bound/)) return file
-  for (place = 1; (file, place) in scope; ++place) {
-    if (offers(scope[file, place], name)) return scope[file, place]
+# The first file in a scope that has the name, or -1 if it is none of the server's. Either of two
+# modules may be the one that loads a library, so both use that library's definition.
+function first_in(list, name,    listed, count, place, first) {
+  first = -1
+  count = split(list, listed, " ")
+  for (place = 1; place <= count; ++place) {
+    if (!offers(listed[place], name)) continue
+    if (listed[place] in other_scopes || index(scope[0] " ", " " listed[place] " ")) return listed[place]
+    if (first < 0) first = listed[place]
   }
-  return -1
+  return first
+}
+
+function found_by(file, name,    found, number, other) {
+  if (defines(file, name) && (!offers(file, name) || kind[file, name] ~ /bound/)) return file
+  found = first_in(scope[file], name)
+  for (number = 1; file in other_scopes && number <= other_scopes[file]; ++number) {
+    other = first_in(scope[file, number], name)
+    if (found >= 0 && other >= 0 && other != found) {
+      print "tickrec-link: a library calls " name ", which two of its modules define" >"/dev/stderr"
+      exit 2
+    }
+    if (found < 0) found = other
+  }
+  return found
+}
+
+function words_from(first,    place, words) {
+  for (place = first; place <= NF; ++place) words = words " " $place
+  return words
 }
 
 function is_unique(file, name) { return offers(file, name) && kind[file, name] ~ /unique/ }
@@ -39,8 +63,9 @@ function put(file, list, text) {
 $1 == "file" {
   files[++file_count] = file = $2
   is_needed[file] = $3
-  for (place = 4; place <= NF; ++place) scope[file, place - 3] = $place
+  scope[file] = words_from(4)
 }
+$1 == "also" { scope[$2, ++other_scopes[$2]] = words_from(3) }
 $1 == "relocate" && !($2 in turn) { turn[$2] = ++turns }
 $1 == "export" { kind[file, $2] = $3 }
 $1 == "hide" || $1 == "export" && file == 0 { keeper[$2] = 0 }

@@ -76,6 +76,19 @@ TEST_F(Fencing, ARecorderThatHasMovedIsPlacedForARoomThatTriedItsOldAddress) {
   }
 }
 
+TEST_F(Fencing, ARoomLearnsWhereItsOldRecorderHasMoved) {
+  protocol::Place request = protocol::place_request(fake_session(user.host().random), {});
+  request.add_sought(ask(Ping(), "f")->recorder().id());
+  stop({"f"});
+  universe.storage("g") = universe.storage("f").copy();
+  start_recorder("g");
+  confirm_move("g");
+  universe.run_for(10s);
+  auto found = ask(request, "west");
+  ASSERT_EQ(found->recorders_size(), 1);
+  EXPECT_EQ(found->recorders(0).address(), "g:1");
+}
+
 // A backup of four recorders, with a gateway of its own. Its settings may still name live seeds.
 struct Drill : Fencing, ::testing::WithParamInterface<const char*> {};
 

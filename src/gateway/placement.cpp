@@ -50,6 +50,7 @@ protocol::Place::Reply Placement::place(const protocol::Place& request) {
   // A gateway that is cut off from the recorders leaves the answer to another.
   if (index_.fleet().silent() == index_.fleet().all().size())
     fail(Cause::kUnavailable, "no recorder can be heard");
+  if (!request.sought().empty()) return find(request);
   if (host_.loop.now() >= next_census_) take_census();
   const size_t count = std::min<size_t>(std::max(request.count(), 1U), kMostPlaced);
   const size_t streaming = wants_spares(request) ? 0 : std::min<size_t>(count, index_.copies());
@@ -77,6 +78,15 @@ protocol::Place::Reply Placement::place(const protocol::Place& request) {
   reply.set_all_zones(index_.fleet().knows_all_zones(index_.copies()));
   for (const auto& [zone, recorders] : index_.fleet().known_zones()) {
     if (!zone.empty()) reply.add_zones(zone);
+  }
+  return reply;
+}
+
+protocol::Place::Reply Placement::find(const protocol::Place& request) const {
+  protocol::Place::Reply reply;
+  for (const Bytes& id : request.sought() | std::views::take(kMostPlaced)) {
+    if (const Recorder* recorder = index_.fleet().find(RecorderId(id)))
+      *reply.add_recorders() = recorder->info;
   }
   return reply;
 }

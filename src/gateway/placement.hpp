@@ -40,6 +40,7 @@ class Placement {
 
   // Whether the session already has its recorders.
   bool wants_spares(const protocol::Place& request) const;
+  protocol::Place::Reply find(const protocol::Place& request) const;
   std::vector<const protocol::RecorderInfo*> full_recorders() const;
   void take_census();
   void count_stream(size_t map);

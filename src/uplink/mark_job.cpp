@@ -191,6 +191,7 @@ os::Task<> MarkJob::wait_for_holders_of_step() {
   while (session_.now() < started_ + longest) {
     const size_t silent = co_await recall(context_, record_, take);
     if (silent < options.copies) co_return;
+    co_await context_.pool.follow_moves();
     co_await os::sleep(session_.loop(), kRecallWait);
   }
   lost_before_ = resident.front().first;  // To fetch from them would never end.

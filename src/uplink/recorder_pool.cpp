@@ -246,6 +246,24 @@ std::vector<os::Address> RecorderPool::used() const {
   return addresses;
 }
 
+os::Task<> RecorderPool::follow_moves() {
+  protocol::Place request = protocol::place_request(session_.info, {});
+  request.set_spares(true);
+  for (const RecorderInfo& recorder : used_) {
+    if (!recorder.id().empty()) request.add_sought(recorder.id());
+  }
+  if (!gateways_ || request.sought().empty()) co_return;
+  os::Outcome<Placement> found =
+      co_await os::attempt(gateways_->call(request, kSeedsTime, kPlacementWait));
+  if (!found) co_return;
+  for (const RecorderInfo& recorder : found->recorders()) {
+    const auto known = std::ranges::find(used_, recorder.id(), &RecorderInfo::id);
+    if (known == used_.end() || lists(used_, recorder.address())) continue;
+    *known = recorder;
+    save();
+  }
+}
+
 Placement RecorderPool::cached(os::Duration max_age) const {
   return decode(read_cached(session_, cache_name(session_.options), max_age));
 }

@@ -38,6 +38,8 @@ class RecorderPool {
   void note_slow_disk(const os::Address& address);
   // Those that were preferred at some time, the latest first: where old objects may be.
   std::vector<os::Address> used() const;
+  // Asks a gateway where those are now.
+  os::Task<> follow_moves();
 
   // False for the moment in which a new session waits for its placement.
   bool ready() const { return ready_; }

@@ -101,6 +101,7 @@ MachineFiles::Result MachineFiles::open(const char* path, const Handle& file,
   const auto fd = static_cast<int>(TEMP_FAILURE_RETRY(::open(place.c_str(), flags, permissions)));
   Result result = outcome(fd);
   opened_.at(file.slot) = {path, file.flags, Fd(fd), ++opened_count_};
+  opened_.at(file.slot).awaits_writer = (file.flags & O_NONBLOCK) == 0;
   if (fd >= 0) move_readers(before, place);
   return result;
 }
@@ -341,6 +342,8 @@ MachineFiles::Result MachineFiles::read_device(const char* path, const Handle* f
   const bool waits = size > 0 && (file->flags & O_NONBLOCK) == 0 && fd >= 0;
   TEMP_FAILURE_RETRY(poll(&input, 1, waits ? -1 : 0));
   if (size == 0) return {input.revents == 0 ? EAGAIN : input.revents == POLLHUP ? EPIPE : 0};
+  // To have no writer yet is not the end.
+  if (fd >= 0 && input.revents == 0 && opened_.at(file->slot).awaits_writer) return {EAGAIN};
   return take(size, [&](char* to) { return ::read(fd, to, size); });
 }
 

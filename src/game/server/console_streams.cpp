@@ -2,7 +2,6 @@
 // too. libc's own would have to wait among its frames, where no thread can be parked.
 #include <unistd.h>
 
-#include <array>
 #include <cstdio>
 #include <utility>
 
@@ -23,11 +22,6 @@ namespace {
 
 int pushed_back_letter = EOF;
 bool has_met_console_end = false;
-std::array<bool, FileHandle::kCount> pipes_with_letter;
-
-bool& has_letter_pushed_back(FILE* pipe) {
-  return pipes_with_letter.at(named_pipe_of(fileno(pipe))->handle.slot);
-}
 
 bool is_console(FILE* stream) {
   return stream == stdin && is_in_thread() && fileno(stream) == STDIN_FILENO;
@@ -41,10 +35,18 @@ bool is_named_pipe(FILE* stream) {
 
 bool may_wait(FILE* stream) { return is_console(stream) || is_named_pipe(stream); }
 
-// Such a stream has no buffer, but for a letter that was pushed back.
+// It tries first, since the stream may have a letter that was pushed back.
 int take_letter_of_pipe(FILE* stream) {
-  const bool has_letter = std::exchange(has_letter_pushed_back(stream), false);
-  return has_letter || await_named_pipe(fileno(stream)) ? __real_getc(stream) : EOF;
+  while (OpenFile* const pipe = named_pipe_of(fileno(stream))) {
+    const int flags = std::exchange(pipe->handle.flags, pipe->handle.flags | O_NONBLOCK);
+    const int error = std::exchange(errno, 0), letter = __real_getc(stream);
+    pipe->handle.flags = flags;
+    if (letter == EOF && errno != 0 && (errno != EAGAIN || (flags & O_NONBLOCK) != 0)) break;
+    if (std::exchange(errno, error) != EAGAIN || letter != EOF) return letter;
+    __real_clearerr(stream);
+    if (!await_named_pipe(fileno(stream))) break;
+  }
+  return EOF;
 }
 
 int take_letter(FILE* stream) {
@@ -86,7 +88,6 @@ int __wrap___uflow(FILE* stream) {
 }
 
 int __wrap_ungetc(int letter, FILE* stream) {
-  if (letter != EOF && is_named_pipe(stream)) has_letter_pushed_back(stream) = true;
   if (!is_console(stream)) return __real_ungetc(letter, stream);
   if (letter == EOF || pushed_back_letter != EOF) return EOF;
   has_met_console_end = false;

@@ -90,7 +90,7 @@ ssize_t __wrap_readv(int descriptor, const iovec* parts, int count) {
 
 ssize_t __wrap_read(int descriptor, void* to, size_t room) {
   if (!description_of(descriptor))
-    return await_named_pipe(descriptor) ? __runtime_read(descriptor, to, room) : -1;
+    return room == 0 || await_named_pipe(descriptor) ? __runtime_read(descriptor, to, room) : -1;
   const iovec part{to, room};
   return __wrap_readv(descriptor, &part, 1);
 }

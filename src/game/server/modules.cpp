@@ -6,12 +6,14 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdlib>
 #include <map>
 #include <ranges>
 #include <span>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "game/server/exit.hpp"
 #include "game/server/host_orders.hpp"
@@ -63,6 +65,8 @@ struct ModuleUse {
 };
 
 Lasting<std::map<const Module*, ModuleUse>> module_uses;
+// Those that only modules need are kept apart, so that a patch's world compares with one of 0.2.0.
+Lasting<std::map<const Module*, ModuleUse>> library_uses;
 Lasting<std::string> loading_error;
 bool has_loading_error = false;
 // Its address is the handle of the program itself.
@@ -139,36 +143,45 @@ void start(const Module& module) {
   construct(module.calls);
 }
 
+ModuleUse& use_for(const Module* part) {
+  return (part->exports != nullptr ? *module_uses : *library_uses)[part];
+}
+
+auto all_uses() {
+  return std::array{std::views::all(*module_uses), std::views::all(*library_uses)} |
+         std::views::join;
+}
+
 // By an open that is never closed.
 void keep_for_ever(const Module& module) {
-  for (const Module* part : loaded_with(module)) ++(*module_uses)[part].opens;
+  for (const Module* part : loaded_with(module)) ++use_for(part).opens;
 }
 
 bool has_loaded_user(const Module* module) {
-  return std::ranges::any_of(*module_uses, [=](const auto& other) {
+  return std::ranges::any_of(all_uses(), [=](const auto& other) {
     return other.first != module && other.second.is_loaded() &&
            std::ranges::count(loaded_with(*other.first), module) > 0;
   });
 }
 
 void unload(const Module& module) {
-  (*module_uses)[&module] = {};
+  use_for(&module) = {};
   if (module.calls == nullptr) return;
   destroy(module.calls);
   run_exit_handlers(module.handle);
 }
 
-// Each goes before those that it needs, unless they need each other.
+// Each goes before those that it needs. They stay open, for the libraries' destructors to use.
 void destroy_program_and_modules(const void* /*unused*/) {
   destroy(tickrec_programs_calls);
-  for (;;) {
-    const Module* next = nullptr;
-    for (const auto& [module, use] : *module_uses | std::views::reverse) {
-      if (use.is_loaded() && (next == nullptr || !has_loaded_user(module))) next = module;
-    }
-    if (next == nullptr) return;
-    unload(*next);
+  std::vector<const Module*> loaded;
+  for (const auto& [module, use] : all_uses()) {
+    if (use.is_loaded() && module->calls != nullptr) loaded.push_back(module);
   }
+  std::ranges::stable_sort(loaded, std::greater(),
+                           [](const Module* module) { return loaded_with(*module).size(); });
+  for (const Module* module : loaded) keep_for_ever(*module);
+  for (const Module* module : loaded) destroy(module->calls);
 }
 
 }  // namespace
@@ -205,7 +218,7 @@ const void* __wrap_dlopen(const char* path, int flags) {
   if (!use.is_loaded() && !is_with_program && (flags & RTLD_NOLOAD) != 0) return nullptr;
   use.is_global = use.is_global || (flags & RTLD_GLOBAL) != 0;
   for (const Module* part : loaded_with(*module)) {
-    ModuleUse& its_use = (*module_uses)[part];
+    ModuleUse& its_use = use_for(part);
     const bool was_loaded = its_use.is_loaded();
     ++its_use.opens;
     its_use.is_kept = false;
@@ -222,9 +235,9 @@ int __wrap_dlclose(const void* handle) {
   if (handle == &whole_program) return 0;
   if (use_of(handle) == nullptr) return fail_with("shared object not open"), -1;
   const auto parts = loaded_with(*static_cast<const Module*>(handle));
-  for (const Module* part : parts) --(*module_uses)[part].opens;
+  for (const Module* part : parts) --use_for(part).opens;
   for (const Module* part : parts | std::views::reverse) {
-    ModuleUse& use = (*module_uses)[part];
+    ModuleUse& use = use_for(part);
     if (use.opens > 0) continue;
     use.is_kept = (part->calls != nullptr && has_thread_locals_to_destroy(part->handle)) ||
                   has_loaded_user(part);

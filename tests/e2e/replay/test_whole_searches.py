@@ -100,7 +100,7 @@ def test_diff_lists_bytes_of_no_type(shop):
 
 
 HELD_OUT_OF_SIGHT = {
-    "any": ("std::any held = std::string(\"idle\");", 'std::any_cast<std::string&>(held) = "dead";'),
+    "any": ('std::any held = std::string("idle");', 'std::any_cast<std::string&>(held) = "dead";'),
     "two deep": ("void* held = new std::vector<int>{1, 2};", "(*(std::vector<int>*)held)[1] = 7;"),
     "subclass": ("struct Base { int x = 0; }; struct More : Base { int ammo = 0, rest[9]{}; };"
                  "Base* held = new More;", "((More*)held)->rest[8] = 7;"),

@@ -218,7 +218,12 @@ def test_a_check_sees_whole_frames_and_all_their_packets(servers):
     "pollfd in{open(path, O_RDWR), POLLIN}; if (poll(&in, 1, 0) == 0) { is_waiting = true; }"
     " else { _exit(9); } poll(&in, 1, -1); read(in.fd, line, 5);",
     'FILE* in = fopen(path, "r"); ungetc(getc(in), in); fgets(line, sizeof line, in);',
-    "std::ifstream(path).read(line, 5);"], ids=["read", "to its end", "poll", "stdio", "ifstream"])
+    'FILE* in = fopen(path, "r+"); getc(in), fscanf(in, "%*[ic]"), strcpy(line, "kic");'
+    "fgets(line + 3, 9, in);",
+    "int in = open(path, O_RDONLY); fcntl(in, F_SETFL, O_NONBLOCK);"
+    "while (read(in, line, 5) < 0) usleep(10000);",
+    "std::ifstream(path).read(line, 5);"],
+    ids=["read", "to its end", "poll", "stdio", "after scanf", "not blocking", "ifstream"])
 def test_a_thread_that_reads_a_named_pipe_stops_no_other(servers, reads):
     pipe = servers.folder / "console"
     os.mkfifo(pipe)

@@ -270,3 +270,73 @@ def test_cmake_may_optimise_across_a_static_library(servers):
         add_executable(server main.c)
         target_link_libraries(server rules)""")
     make(servers, 1, "cmake -G Ninja . && ninja")
+
+
+def two_modules_with_a_library(servers, base, game):
+    shell(servers, """$CC -shared base.c -o libbase.so; $CC -DIN_ENGINE=0 main.c -o server
+          for n in 1 2; do $CC -shared -DN=$n game.c -L. -lbase $HERE -o game$n.so; done""",
+          main=OPENS_EACH, shared="", base=base, game=game)
+    return [f"--module={servers.folder}/game{n}.so" for n in (1, 2)]
+
+
+def test_a_library_shares_its_singleton_with_the_second_of_two_modules(servers):
+    singleton = "__attribute__((weak)) int count; int counted(void);"
+    flags = two_modules_with_a_library(
+        servers, singleton + "int counted(void) { return count; }",
+        singleton + "int play(void) { count += N; return counted(); }")
+    servers.expect_as_plain(servers.folder / "server", servers.folder / "game2.so", flags=flags)
+
+
+def test_a_library_that_calls_back_into_either_of_two_modules_is_refused(servers):
+    flags = two_modules_with_a_library(
+        servers, "int rule(void); int ask(void) { return rule(); }",
+        "int ask(void); int rule(void) { return N; } int play(void) { return ask(); }")
+    done = servers.tickrec("record", *flags, "--", servers.folder / "server", code=COULD_NOT_RUN)
+    assert "calls rule, which two of its modules define" in done.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_module_outranks_a_library_that_another_module_needs_too(servers):
+    flags = two_modules_with_a_library(
+        servers, "int rule(void) { return 0; } int ask(void) { return rule(); }",
+        "int ask(void); int rule(void) { return N; } int play(void) { return ask(); }")
+    servers.expect_as_plain(servers.folder / "server", servers.folder / "game2.so", flags=flags)
+
+
+def test_a_static_of_the_program_leaves_a_librarys_global_its_name(servers):
+    shell(servers, "$CC -shared rules.c -o librules.so; $CC main.c -L. -lrules $HERE -o server",
+          rules="int level = 7; int value(void) { return level; }",
+          main=MAIN + "static int level; int* own = &level;")
+    file = servers.record(servers.folder / "server").file
+    assert servers.tickrec("inspect", file, "level").stdout.split()[-1] == "7"
+
+
+def test_a_library_and_an_archive_of_the_system_may_both_use_stdout(servers):
+    shell(servers, """$CC -shared rules.c -o librules.so
+          $CC main.c -L. -lrules -l:liblua5.4.a -lm $HERE -o server""",
+          main=MAIN + "int luaopen_base(void*); void* lua = luaopen_base;",
+          rules='#include <stdio.h>\nint value(void) { return fputs("a", stdout) >= 0; }')
+    servers.expect_as_plain(servers.folder / "server")
+
+
+def test_a_modules_exit_handlers_run_as_it_is_closed(servers):
+    shell(servers, "$CC -shared game.c -o game.so; $CC -DIN_ENGINE=0 main.c -o server",
+          main=OPENS_EACH, shared="",
+          game='#include <stdio.h>\n#include <stdlib.h>\nstatic void end(void) { puts("ends"); }'
+               "int play(void) { return atexit(end); }")
+    module = servers.folder / "game.so"
+    servers.expect_as_plain(servers.folder / "server", module, module, flags=[f"--module={module}"])
+
+
+def test_a_librarys_destructor_may_use_a_module(servers):
+    shell(servers, """$CC -shared game.c -o game.so
+          $CC -shared "-DGAME=\\"$PWD/game.so\\"" rules.c -o librules.so
+          $CC main.c -L. -lrules $HERE -o server""", main=MAIN, game="int stop;",
+          rules="""#include <dlfcn.h>
+              #include <stdio.h>
+              static void* game;
+              int value(void) { return (game = dlopen(GAME, RTLD_NOW)) != 0; }
+              __attribute__((destructor)) static void down(void) {
+                printf("%d\\n", dlsym(game, "stop") != 0);
+              }""")
+    servers.expect_as_plain(servers.folder / "server", flags=[f"--module={servers.folder}/game.so"])

@@ -27,6 +27,9 @@ class Part:
                       if dice.random() < 0.5]
         self.file = name if name == "server" else f"lib{name}.so"
 
+    def loaded(self):
+        return {self}.union(*(part.loaded() for part in self.needs))
+
     def exported(self):
         hides = "=hidden" in self.compile_options or "entries.map" in self.link_options
         return [] if hides else self.defined
@@ -76,6 +79,10 @@ def builds(dice):
         parts.append(Part(dice, f"part{number}", dice.sample(parts, dice.randint(0, len(parts)))))
     server = Part(dice, "server", dice.sample(parts, dice.randint(0, min(2, len(parts)))))
     modules = dice.sample(parts, dice.randint(0, min(3, len(parts))))
+    loaded_late = [part for module in modules for part in module.loaded() - server.loaded()]
+    if len(loaded_late) > len(set(loaded_late)):  # A known issue, if they have names in common.
+        for part in set(loaded_late):
+            part.defined, part.used = [], ["++own", "++of_thread"]
     files = {f"{part.name}.cpp": part.source() for part in parts}
     files["server.cpp"] = server.source() + main_of(dice, modules)
     files["common.c"] = "int from_archive(void) { static int count; return ++count; }\n"

@@ -10,11 +10,13 @@
 
 #include <bit>
 #include <csignal>
+#include <map>
 #include <utility>
 
 #include "game/runtime/open_files.hpp"
 #include "game/server/descriptor.hpp"
 #include "game/server/events.hpp"
+#include "game/server/lasting.hpp"
 #include "game/server/threads/thread.hpp"
 
 RUNTIME(raise);
@@ -26,7 +28,8 @@ using Signals = uint64_t;  // The first word of a sigset_t.
 
 std::array<struct sigaction, NSIG> signal_actions;
 Signals pending_signals = 0;
-std::array<uint32_t, NSIG> queued_signals;  // Real-time ones, behind one that is pending.
+// How many real-time signals wait behind one that is pending, by its set and its number.
+Lasting<std::map<std::pair<const Signals*, int>, uint32_t>> queued_signals;
 
 bool is_signal(int number) { return number > 0 && number < NSIG; }
 Signals bit_of(int number) { return Signals{1} << (number - 1); }
@@ -58,8 +61,8 @@ int take_pending(ThreadSignals& taker, Signals wanted) {
   Signals& from = (taker.pending & wanted) != 0 ? taker.pending : pending_signals;
   if ((from & wanted) == 0) return 0;
   const int number = std::countr_zero(from & wanted) + 1;
-  if (queued_signals.at(number) > 0) {
-    --queued_signals.at(number);
+  if (number >= __SIGRTMIN && (*queued_signals)[{&from, number}] > 0) {
+    --(*queued_signals)[{&from, number}];
   } else {
     from &= ~bit_of(number);
   }
@@ -68,7 +71,6 @@ int take_pending(ThreadSignals& taker, Signals wanted) {
 
 void discard(int number) {
   pending_signals &= ~bit_of(number);
-  queued_signals.at(number) = 0;
   for (Thread* one = first_thread(); one != nullptr; one = one->following())
     one->signals.pending &= ~bit_of(number);
 }
@@ -186,7 +188,10 @@ void* stand_in_for_takers(void* /*unused*/) {
 }
 
 void send_signal(Signals& pending, int number) {
-  if (number >= __SIGRTMIN && (pending & bit_of(number)) != 0) ++queued_signals.at(number);
+  if (number >= __SIGRTMIN) {
+    uint32_t& queued = (*queued_signals)[{&pending, number}];
+    queued = (pending & bit_of(number)) != 0 ? queued + 1 : 0;
+  }
   pending |= bit_of(number);
   take_allowed(false);
   if (first_taker() != nullptr) {
