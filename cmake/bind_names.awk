@@ -90,7 +90,15 @@ END {
   for (key in names) {
     split(key, parts, SUBSEP)
     if (is_unique(owner[key], names[key])) owner[key] = unique[names[key]]
-    if (owner[key] != parts[1]) is_used_by_another[owner[key], names[key]]
+    owner_of[parts[1], names[key]] = owner[key]
+  }
+  for (key in names) {
+    split(key, parts, SUBSEP)
+    name = names[key]
+    # A definition that has given way in its own file's scope is gone.
+    for (steps = file_count; steps > 0 && (owner[key], name) in owner_of; --steps)
+      owner[key] = owner_of[owner[key], name]
+    if (owner[key] != parts[1]) is_used_by_another[owner[key], name]
   }
   for (number = 1; number <= file_count; ++number) {
     file = files[number]

@@ -89,25 +89,27 @@ TEST(RecorderPool, FollowsTheRecordersOfAnOldStepToTheirNewAddresses) {
   TestRig rig;
   Place::Reply placed, moved;
   sim::Process gateway(rig.universe, "gateway");
-  const auto start = [&](const os::Address& address, Place::Reply& list) {
+  const auto start = [&](const os::Address& address) {
     rig.start_recorder(address);
-    *list.add_recorders() =
+    *placed.add_recorders() =
         gateway.run(protocol::call(gateway.host(), address, protocol::Ping(), 1s)).recorder();
   };
   gateway.start<protocol::Server>(gateway.host(), gateway.gatekeeper(), "gateway:1")
       .on<Place>(protocol::kAnyone, [&](auto, const Place& request) {
         return request.sought().empty() ? placed : moved;
       });
-  for (const std::string name : {"a", "b", "c"}) start(name + ":1", placed);
+  for (const std::string name : {"a", "b", "c"}) start(name + ":1");
   rig.options.gateways = {"gateway:1"};
   rig.start_uplink();
   rig.play(400s);
-  placed.Clear();
-  for (const std::string name : {"a", "b", "c"}) {
+  moved = std::exchange(placed, {});
+  for (RecorderInfo& recorder : *moved.mutable_recorders()) {
+    const std::string name = TestRig::machine_of(recorder.address());
     rig.recorders.erase(name + ":1");
     rig.universe.storage("moved-" + name) = rig.universe.storage(name).copy();
-    start("moved-" + name + ":1", moved);
-    start("spare-" + name + ":1", placed);
+    recorder.set_address("moved-" + name + ":1");
+    rig.start_recorder(recorder.address());
+    start("spare-" + name + ":1");
   }
   rig.play(20s);
   EXPECT_EQ(rig.answer_to(rig.press_at(Step(1000)), 60s).outcome,

@@ -223,7 +223,8 @@ COUNTS_SET_UPS = """
 
 
 @pytest.mark.parametrize("of_server, in_engine, opened", [
-    ("-lbase", "counted()", "libbase.so"), ("", "0", "game.so"), ("-rdynamic", "play()", "game.so")],
+    ("-lbase", "counted()", "libbase.so"), ("", "0", "game.so"),
+    ("-rdynamic", "play()", "game.so")],
     ids=["is the program's library too", "has a library of its own", "has a name of the program"])
 def test_a_module_that(servers, of_server, in_engine, opened):
     shell(servers, f"""$CC -shared base.c -Dplay=counted -o libbase.so

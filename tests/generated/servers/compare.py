@@ -2,6 +2,7 @@
 """Generates servers, and compares what each prints by itself with what it prints when recorded."""
 import argparse
 import difflib
+import itertools
 import os
 import random
 import shutil
@@ -26,9 +27,10 @@ def shell(script, folder):
 
 
 def lines_of(done, modules):
-    """Which of two files goes first at exit is left open, if one is a module that is still loaded."""
-    before, mark, after = done.stdout.partition("server down\n")
-    return (before + mark).splitlines() + (sorted if modules else list)(after.splitlines())
+    """The order in which modules and their libraries end is not compared."""
+    runs = itertools.groupby(done.stdout.splitlines(), lambda line: line.endswith(("down", "ends")))
+    return [line for is_ending, lines in runs
+            for line in (sorted(lines) if is_ending and modules else lines)]
 
 
 def compare(kind, seed, folder):
