@@ -234,6 +234,8 @@ Path FormerFolders::in_plain_folder(const Path& path, bool& was_absolute) const 
     if (part.empty() || part == ".") continue;
     // There is no way back out of what is no folder. Any name below it fails as ".." would.
     if (part == ".." && is_named && type_of(shown(whole), stat) != S_IFDIR) part = "up";
+    // absolute("../a") means what "../a" does.
+    if (part == ".." && whole == here_ && links == 0) was_absolute = false;
     const Path next = part == ".." ? whole.parent_path() : whole / part;
     Path target;
     if (std::error_code is_no_link; !rest.empty() && part != ".." && links < kMostLinks)
@@ -447,7 +449,11 @@ std::string FormerFolders::to_write(const char* path, Content content) {
   const auto places = places_of(path);
   if (!places) return path;
   const auto& [former, own] = *places;
-  if (*path != '/' && !elsewhere_.empty() && is_within(own, elsewhere_)) climbed_to_.insert(own);
+  if (!elsewhere_.empty() && is_within(own, elsewhere_)) {
+    bool was_absolute = false;
+    if (*path == '/') in_plain_folder(path, was_absolute);
+    if (!was_absolute) climbed_to_.insert(own);
+  }
   if (!elsewhere_.empty() && is_within(own, elsewhere_) &&
       !std::exchange(has_written_elsewhere_, true))
     log::info("this room writes files from outside its folder", "in", elsewhere_.string());
