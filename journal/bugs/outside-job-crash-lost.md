@@ -1,5 +1,5 @@
 # An outside job's crash re-ran as identical
-Kind: re-run. State: partly fixed.
+Kind: re-run. State: fixed.
 
 **Found by** a model tester.
 
@@ -7,7 +7,7 @@ Kind: re-run. State: partly fixed.
 
 **Cause.** The job ended the process between steps, or beside one. The log said only that the job was late, so the re-run ended without waiting for it.
 
-**Fix.** The handlers of fatal signals, in a room and in a re-run, end only the thread of a job that faults or aborts. The job counts as having arrived. Its owner runs it again and waits, so the process dies in a logged step, with the job's own backtrace. To raise the signal in the owner instead would have lost that backtrace. A server must be built again. A job that runs a breakpoint still ends the process at once.
+**Fix.** The handlers of fatal signals, in a room and in a re-run, end only the thread of a job that faults, aborts or runs a breakpoint. The job counts as having arrived. Its owner runs it again and waits, so the process dies in a logged step, with the job's own backtrace. To raise the signal in the owner instead would have lost that backtrace. A server must be built again.
 
 An overflow of the job's stack left no room for a handler, so its thread now has a stack for signals. A job's `exit` ran the world's handlers from outside the world. It now ends only the job, whose owner makes the call as the job arrives.
 

@@ -28,8 +28,8 @@ inline void put_off_if_in_outside_job(const siginfo_t& info, const void* context
                            ? reinterpret_cast<greg_t>(interrupted.uc_stack.ss_sp)
                            : interrupted.uc_mcontext.gregs[REG_RSP];
   const int signal = info.si_signo;
-  const bool is_fault =
-      signal == SIGSEGV || signal == SIGBUS || signal == SIGILL || signal == SIGFPE;
+  const bool is_fault = signal == SIGSEGV || signal == SIGBUS || signal == SIGILL ||
+                        signal == SIGFPE || signal == SIGTRAP;
   const bool is_own = is_fault ? info.si_code > 0 : signal == SIGABRT && info.si_pid == getpid();
   if (!is_own || !is_outside_memory(reinterpret_cast<const void*>(stack))) return;
   if (std::atomic<bool>* const has_failed = failure_flag_around(stack)) {

@@ -37,8 +37,8 @@ def test_its_result_has_nothing_of_the_process(servers, job):
 
 @pytest.mark.parametrize("failure", ["*reinterpret_cast<volatile int*>(long{goal}) = 1;",
                                      "std::vector<int>().at(goal);",
-                                     "deepen();"],
-                         ids=["fault", "exception", "overflow"])
+                                     "deepen();", 'asm("int3");'],
+                         ids=["fault", "exception", "overflow", "breakpoint"])
 def test_its_crash_reruns(servers, failure):
     job = f"""for (volatile int left = 100000000; left > 0;) left = left - 1;
         if (goal == 3) {failure}"""
