@@ -27,7 +27,7 @@ The eased tests stay, for what else they check. Each test below forces its fault
 | E4 | The simulation excuses a wait for a blank copy | With no gateway, a stranger joins after the first mark | `Fencing.TheFirstMarkEndsASetUpThoughNoGatewayRuns` | Fixed |
 | | | It does while the set-up has had no quorum | `OpenBugs.DISABLED_AStrangerTakesNoMark…` | [Open](bugs/what-no-server-can-know.md) |
 | E5 | Faults start once keepers are seated and every copy is known | A fault in a cluster's first seconds loses a mark | `NewCluster.KeepsAMarkThoughTwoOfItsHoldersAreWipedAtOnce`, at 13 moments | Passes |
-| | | A mark that loses every copy is not listed as lost | `Operations.AMarkThatLosesEveryCopyWhileNoGatewayRunsIsListedAsLost` | Fixed, but [open](bugs/what-no-server-can-know.md) with no quorum |
+| | | A mark that loses every copy is not listed as lost | `Operations.AMarkThatLosesEveryCopyWhileNoGatewayRunsIsListedAsLost`, `EarlyMoments.DISABLED_AMarkOfOneHold…` | Fixed, but [open](bugs/what-no-server-can-know.md) with no quorum, or with no gateway and no later hold |
 | E6 | Changes wait for a leader | An edit is refused after a restart, though all are up | `EarlyMoments.DISABLED_AnEditIsTakenOnceStatusShowsAllUpAfterARestart` | [Open](bugs/edits-wait-for-keepers.md) |
 | | A backup waits for a crashed room's uplink | None: the test had wiped the disks while that was still saving | | |
 | E7 | A lull among a server's inputs | A true fix is not proved on steady inputs | `test_a_fix_is_proved_on_inputs_that_no_shift_changes`. It is of a game, and no server has one | Fixed |
@@ -61,3 +61,10 @@ The same model read these beside the old ones.
 | `test_graft.py` | It leaves out `patient_second_thread` | Fair: that game races on purpose, so it has no hashes to match |
 | `test_restored_process.py` | 70 MB for 35 | As strict: the limit has doubled |
 | `test_check_comparisons.py` | `rawget` for an absent field | Fair: reading one is now an error |
+| `Operations.AMarkThatLosesEveryCopyWhileNoGatewayRuns…` | The expected failure got a second hold, and then passed | **Eased.** The old one is back as an expected failure, `EarlyMoments.DISABLED_AMarkOfOneHold…` |
+| `Bin.DISABLED_NewMarksFillTheShare…` | Its successor has three copies of each released mark | **Eased,** though no safe fix could pass the old one. It is back, as [an expected failure](bugs/last-copies-hold-up-f8.md) |
+| `test_an_order_that_goes_by_addresses_outlives_a_swap` | It got `--from`, since the default verdict is now "Differs" | **Eased.** The old one is back, as [an expected failure](bugs/script-order-by-address-differs.md) |
+| Tests of early changes, in six files of patches, imports and the page | They want "Differs" by default, and the old answer with `--from` | Stricter |
+| `test_long_plays_renew_the_stamps…` | It names the reason, and also proves the true fix | Stricter |
+| `test_a_session_that_came_and_went…` | It wants a period that has the session, for a count of steps | Fair: nothing is left to count. It also wants no such period before the fault |
+| `test_a_mark_with_no_start_is_rebased` | A tuned loop is rebased, and a new call there is refused | As strict |

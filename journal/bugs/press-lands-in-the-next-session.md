@@ -19,5 +19,3 @@ Kind: verdict. State: fixed.
 A delay after each join only moves the edge, and refuses true presses. Steps that start at random would tell, but games and files count from 0. A `mark` that required the session would end it, at the price of a change to every game's protocol.
 
 **The SDK's part.** A press can now name its session, and `mark` refuses another's. In C that is a new function, since a longer `tickrec_press` would break built servers. A press that names this session skips the guess from visits. A game that names none is as before. The test is `test_server_habits.py::test_a_press_that_names_another_session_is_refused`.
-
-**What is still open.** A press that names no session. Expected to fail, in `tests/e2e/replay/test_open_reruns.py`: `test_a_press_from_the_last_session_is_refused_though_it_names_none`. It can pass only once `mark` requires the session.

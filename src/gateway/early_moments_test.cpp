@@ -74,6 +74,19 @@ TEST_F(EarlyMoments, DISABLED_AConfirmedListHasAMarkThatTheOtherGatewayHasShown)
               !listed->as_of().confirmed());
 }
 
+// Its room is lost too, so no later hold tells the holders that it was saved.
+TEST_F(EarlyMoments, DISABLED_AMarkOfOneHoldThatLosesEveryCopyWithNoGatewayIsListedAsLost) {
+  grow_to_nine();
+  for (const char* gateway : {"east", "west"}) running.erase(gateway);
+  save_mark({"a", "b", "c"});
+  universe.run_for(1min);
+  for (const char* holder : {"a", "b", "c"}) wipe(holder);
+  for (const char* holder : {"a", "b", "c"}) start_recorder(holder);
+  for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  universe.run_for(2 * kGrace);
+  EXPECT_EQ(ask(protocol::SearchMarks())->total(), 1);
+}
+
 TEST_F(EarlyMoments, DISABLED_AnEditIsTakenOnceStatusShowsAllUpAfterARestart) {
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(kGrace);

@@ -55,6 +55,17 @@ struct Bin : ::testing::Test, Cluster {
   std::vector<Keep> held;
 };
 
+// An open bug: see journal/bugs/last-copies-hold-up-f8.md.
+TEST_F(Bin, DISABLED_NewMarksFillTheShareThoughItHasOnlyLastCopiesAndThereIsNoQuorum) {
+  start(3);
+  fill_share(machines()[0]);
+  const std::vector<Keep> released = std::exchange(held, {});
+  for (const Keep& request : released) release(request);
+  machines()[1].crash();
+  fill_share(machines()[0]);
+  EXPECT_EQ(held.size(), released.size());
+}
+
 TEST_F(Bin, AReleaseFreesTheShareAndAnUndoBringsEveryMarkBackWhole) {
   start(4);
   Machine& machine = non_keeper();

@@ -21,6 +21,8 @@ from harness import BIN, run
     ("gateway_test", "EarlyMoments.DISABLED_NoGatewayWaitsForAReplacedDisk*"),
     ("gateway_test", "EarlyMoments.DISABLED_OneRoomDoesNotFillTheShare*"),
     ("gateway_test", "EarlyMoments.DISABLED_EditsGoOnHoweverManyThereAre"),
+    ("gateway_test", "EarlyMoments.DISABLED_AMarkOfOneHoldThatLosesEveryCopy*"),
+    ("recorder_test", "Bin.DISABLED_NewMarksFillTheShareThoughItHasOnlyLastCopies*"),
     ("uplink_test", "TightDisks.DISABLED_GetItTooThoughTheRoomHasEndedByThen"),
     ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),

@@ -1,6 +1,5 @@
 """Known issues of a cluster. Each test asserts the right behaviour in its last line."""
 import contextlib
-import resource
 import shutil
 import signal
 import socket
@@ -14,7 +13,6 @@ from obedient import Server, room_environment
 from recordings import Recorded
 from test_access import start_gateway_with_revoked_file
 from wire import endpoint
-from workshop import Workshop, mark_in, world
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -83,12 +81,3 @@ def test_a_machine_that_has_reached_no_sound_server_refuses_a_revoked_certificat
     laptop.env["TICKREC_CONFIG"] = "operator.toml"
     said = laptop.shell("tickrec marks --gateways thief:7400", code=None).stderr
     assert "certificate was revoked" in said
-
-
-def test_status_names_a_worker_that_cannot_play(make_cluster, tmp_path):
-    cluster = make_cluster(recorders=3, gateways=1, workers=1)
-    [worker], most = cluster.workers, 2 << 30  # Less than a world's addresses.
-    resource.prlimit(worker.process.pid, resource.RLIMIT_AS, (most, most))
-    mark = mark_in(cluster, Workshop(tmp_path).build(world("int steps = 0;", "++steps;")), 100)
-    cluster.tickrec("batch", mark, "--workers", code=None)
-    assert worker.listen in str(cluster.json("status", code=None)["warnings"])

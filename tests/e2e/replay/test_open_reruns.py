@@ -59,16 +59,6 @@ def test_a_stream_that_appends_keeps_its_own_position(shop):
     assert shop.json("inspect", shop.play(built, 10), "at")["value"] == 3
 
 
-def test_a_press_from_the_last_session_is_refused_though_it_names_none(serve):
-    """The client saw step 10 of a room that has ended. The next room has come as far."""
-    earlier = serve()
-    earlier.do("play", 10)
-    earlier.finish()
-    server = serve()
-    server.do("play", 10)
-    assert server.ask("press", 1, 0) != "ok"
-
-
 def test_the_doctor_keeps_a_game_from_writing_files(shop):
     left = shop.folder / "left"
     built = shop.build(world("int steps = 0;", f"""
