@@ -350,6 +350,12 @@ TEST_F(ForgottenPurge, PutsItsMarkInTheBinWhereOnlyAPersonCanEndIt) {
   EXPECT_EQ(rows.get<MarkRow>(mark_key(kMark)).value_or(MarkRow()).windows_size(), 1);
 }
 
+// An open bug: see journal/bugs/old-disk-revives-forgotten-purge.md.
+TEST_F(ForgottenPurge, DISABLED_DoesNotComeBackFromAnOldDisk) {
+  make(enrolling());
+  EXPECT_FALSE(is_binned());
+}
+
 TEST_F(ForgottenPurge, IsMadeAgainByAnOrdinaryRelease) {
   make(enrolling());
   make(releasing());
