@@ -23,6 +23,12 @@ A drop uses the handshake of spare copies, now in `Leaving`. A copy is marked as
 Marks that keep two copies go before those that keep one. A holder that has heard of an undo says so, and the drop is off.
 The repair of a released mark takes nothing from the bin, or two of them would push each other out for ever. The exception is a copy whose only holder is being drained.
 
+## What the simulation found
+
+`tickrec-simulate --bins` fills every disk with released marks. In its seed 2 the bin and the ledger together left rooms no space, so recorders refused streams, and gateways send no repairs to such a one. No repair came to thin the bin.
+Now a bin's room leaves out the ledger's files even at the largest share, and a recorder that must refuse a stream thins what its bin has too much.
+The seed then still had one mark in two zones of three, as the third zone's only recorder had no room for three live rooms. Rule 8 allows that, so this scenario asks for two zones, where the others ask for three.
+
 ## What it costs
 
 While disks are full, a released mark may be on one machine. If every holder has missed an undo, a restored mark can be thinned too, and is copied again when there is room.

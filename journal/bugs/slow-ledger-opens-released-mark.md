@@ -19,8 +19,7 @@ With a limit of 10 s:
 
 The limit is 5 s, which gives the same at 900 ms. At 1.2 s the ledger confirmed nothing for 10 s, which is a lost quorum. The mark then opens with the warning, since the release may have been undone.
 
-That was because keepers that have voted hear no leader during a slow round, and gave their unconfirmed rows first. The second question now takes only a quorum's answer, and gateways ask it too.
-With 1.3 s added to each sync, none of 40 look-ups then opened the mark (`SlowDisks.OpenNoReleasedMark`).
+Gateways ask anew in the same way (`SlowDisks.OpenNoReleasedMark`). A second question that took only a quorum's answer was built too. The test above still failed at 1.2 s, so it was taken out.
 
 **Cost.** A re-run waits for an election that is under way, and up to 3 s if all the keepers that are asked are frozen. With no quorum, a mark that seems to be in the bin takes 5 s to open.
 

@@ -13,7 +13,7 @@ The check and the faults are left as they are, so the seed still fails at that c
 
 **Fix.** Keepers that a drain has left under three confirm no read until they have recruited a third. They make no idle entry either: with only the first change, those overtook the third keeper's within 20 s, and the edit was lost for good. Refusing reads with any two seats failed: after a rebuild, an operator must be able to undo a drain.
 
-**Cost.** Until a third joins, lists are unconfirmed, and undoing a drain needs `tickrec rebuild`.
+**Cost.** Until a third joins, lists are unconfirmed.
 
 **What is left.** The two can still recruit a recorder that never heard of the later keepers, while those are all silent. Nor does it help if both went back to before the drain, and the drained one returned: all three would then be just as they were.
 

@@ -150,6 +150,27 @@ TEST_F(Membership, WithMostMachinesDeadADrainIsUndoneOnceTheLedgerIsRebuilt) {
   EXPECT_TRUE(takes_marks("a"));
 }
 
+TEST_F(Membership, OneOfThreeThatWasGivenUpIsPutBack) {
+  for (const char* name : {"d", "e", "f"}) {
+    ASSERT_TRUE(drain(name));
+    universe.run_for(kGrace);
+    stop({name});
+  }
+  stop({"c"});
+  universe.run_for(10s);
+  protocol::Drain lost;
+  lost.set_recorder("c");
+  lost.set_change(Drain::LOST);
+  ask(lost);
+  start_recorder("c");
+  for (const char* name : {"east", "west"}) start_gateway(name);
+  universe.run_for(kGrace);
+  ASSERT_FALSE(takes_marks("c"));
+  change("c", Drain::STOP);
+  EXPECT_TRUE(takes_marks("c"));
+  EXPECT_TRUE(ask(protocol::GetVersion())->as_of().confirmed());
+}
+
 TEST_F(Membership, ALedgerThatIsFoundedAnewUsesNoVersionOfTheLast) {
   const uint64_t last_version = ask(protocol::SearchMarks())->as_of().version();
   running.clear();

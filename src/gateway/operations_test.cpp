@@ -569,7 +569,7 @@ TEST_F(Operations, AMarkThatLosesEveryCopyWhileNoGatewayRunsIsListedAsLost) {
   for (const char* gateway : {"east", "west"}) start_gateway(gateway);
   universe.run_for(2 * kGrace);
   EXPECT_EQ(ask(SearchMarks())->total(), 1);
-  EXPECT_EQ(status().marks().count(MarkSummary::LOST), 1);
+  EXPECT_EQ(status().marks().at(MarkSummary::LOST), 1);
 }
 
 }  // namespace

@@ -37,14 +37,13 @@ os::Task<std::vector<format::Tombstone>> ends_in(os::Task<ReadLedger::Reply> rea
 
 }  // namespace
 
-os::Task<protocol::GetStanding::Reply> read_standing(Client& client, MarkId mark,
-                                                     os::Duration patience) {
+os::Task<protocol::GetStanding::Reply> read_standing(Client& client, MarkId mark) {
   ReadLedger request;
-  request.set_stale_will_do(patience == os::Duration::zero());
+  request.set_stale_will_do(true);
   ask_for(request, mark_key(mark));
   ask_for(request, bin_key(mark));
   ask_for_ends(request, mark);
-  const ReadLedger::Reply read = co_await client.read(request, kSyncTime + patience);
+  const ReadLedger::Reply read = co_await client.read(request, kSyncTime);
   protocol::GetStanding::Reply standing;
   standing.set_confirmed(read.confirmed());
   for (const protocol::LedgerRow& row : read.rows()) {

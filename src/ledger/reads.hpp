@@ -10,9 +10,8 @@
 namespace tickrec::ledger {
 
 // With no quorum, it gives what any keeper has. Nor is it confirmed if the mark has no row, and may
-// have been purged long ago. With `patience`, it waits that much longer, and only for a quorum.
-os::Task<protocol::GetStanding::Reply> read_standing(Client& client, MarkId mark,
-                                                     os::Duration patience = {});
+// have been purged long ago.
+os::Task<protocol::GetStanding::Reply> read_standing(Client& client, MarkId mark);
 // The same, but the reply has only `marks`, purged or not.
 os::Task<protocol::GetStanding::Reply> read_ids(Client& client, std::string hex_prefix);
 

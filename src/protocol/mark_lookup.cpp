@@ -32,7 +32,7 @@ constexpr os::Duration kCrowdedTime = 1s;
 constexpr os::Duration kLedgerTime = 3s;
 // Slow disks also make the keepers lose their leader again and again. So it is asked anew, for
 // longer, about a mark that seems to be in the bin.
-constexpr std::chrono::milliseconds kLedgerTimeIfBinned = 5s;
+constexpr os::Duration kLedgerTimeIfBinned = 5s;
 constexpr os::Duration kPauseBeforeAskingAgain = 100ms;
 // A gateway is in touch with the leader already, and must answer before a peer gives it up.
 constexpr os::Duration kLedgerTimeInGateway = 250ms;
@@ -99,7 +99,7 @@ class MarkLookup {
       changed_.notify();
       while (!doubts_release()) co_await changed_.wait();
       co_await os::sleep(host_.loop, kPauseBeforeAskingAgain);
-      standing = seeds_.standing_of(mark_.bytes(), kLedgerTimeIfBinned);
+      standing = seeds_.standing_of(mark_.bytes());
     }
   }
 

@@ -100,17 +100,15 @@ os::Task<GetStanding::Reply> Seeds::ask_ledger(GetStanding request) {
   if (empty()) co_return best;
   const std::vector<os::Address> seeds = any_.in_turn();
   const std::function<os::Task<bool>(size_t)> ask_one = [&](size_t turn) {
-    const os::Duration timeout = kTimeForOtherSeeds + request.patience_ms() * 1ms;
-    return confirm_standing(call(host_, seeds[turn], request, timeout), best);
+    return confirm_standing(call(host_, seeds[turn], request, kTimeForOtherSeeds), best);
   };
   RetryBudget budget;
   co_await ask_any(host_.loop, std::min(seeds.size(), kMostAsked), ask_one, kFindPatience, budget);
   co_return best;
 }
 
-os::Task<GetStanding::Reply> Seeds::standing_of(Bytes mark, std::chrono::milliseconds patience) {
+os::Task<GetStanding::Reply> Seeds::standing_of(Bytes mark) {
   GetStanding request;
-  request.set_patience_ms(patience.count());
   request.set_mark(std::move(mark));
   return ask_ledger(std::move(request));
 }

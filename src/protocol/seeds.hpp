@@ -31,7 +31,7 @@ class Seeds {
   // are asked only if they are few, if the id is a whole one, or if `catalogue` fails.
   os::Task<Findings> find(Subject subject, os::Task<Findings> catalogue);
   os::Task<Findings> survey(Subject subject, std::chrono::milliseconds time);
-  os::Task<GetStanding::Reply> standing_of(Bytes mark, std::chrono::milliseconds patience = {});
+  os::Task<GetStanding::Reply> standing_of(Bytes mark);
 
   bool empty() const { return any_.addresses().empty(); }
   const std::vector<os::Address>& addresses() const { return any_.addresses(); }

@@ -60,6 +60,7 @@ void Audit::check_marks() {
                               [](const HoldId&) { return true; });
   }
   check_copies();
+  check_ballast();
   check_releases();
   for (const os::Address& gateway : studio_.gateway_addresses) check_list(gateway);
   check_usage();
@@ -112,6 +113,10 @@ bool Audit::repair_had_room() const {
   return referee_.repair_refused < studio_.universe.now() - 20s;
 }
 
+// Rule 8 asks for two. A third is for one that takes data, which a small zone with a full bin may
+// not.
+unsigned Audit::zones_for_repair() const { return referee_.ballast.empty() ? kCopies : 2; }
+
 void Audit::check_copies() {
   for (const auto& [id, seen] : referee_.holds) {
     const MarkId mark(seen.hold.mark().id());
@@ -119,9 +124,26 @@ void Audit::check_copies() {
     const auto holders =
         recorders_where([&id = id](const Remains& disk) { return disk.holds.contains(id); });
     referee_.require(!holders.empty(), "rule 11: no disk has hold {} of mark {}", id, mark);
-    referee_.require(!repair_had_room() || referee_.spread_enough(holders, kCopies),
+    referee_.require(!repair_had_room() || referee_.spread_enough(holders, zones_for_repair()),
                      "rule 8: repair left hold {} of mark {} only on {}", id, mark,
                      fmt::join(holders, ", "));
+  }
+}
+
+// A released mark may give up copies, but never its last.
+void Audit::check_ballast() {
+  for (const auto& [id, ever] : referee_.ever_held) {
+    const auto seen = referee_.holds.find(id);
+    if (seen == referee_.holds.end()) continue;
+    const MarkId mark(seen->second.hold.mark().id());
+    const auto was_harmed = std::bind_front(&Referee::was_ever_harmed, &referee_);
+    if (!referee_.ballast.contains(mark) || referee_.may_be_purged(mark) ||
+        std::ranges::any_of(ever, was_harmed))
+      continue;
+    const size_t left =
+        recorders_where([&id = id](const Remains& disk) { return disk.holds.contains(id); }).size();
+    if (left < std::min(ever.size(), kCopies)) referee_.reach("a released mark gave up a copy");
+    referee_.require(left > 0, "rule 14: released mark {} has no copy left", mark);
   }
 }
 
@@ -149,6 +171,7 @@ void Audit::check_list(const os::Address& gateway) {
   for (const auto& [id, seen] : referee_.holds) {
     const MarkId mark(seen.hold.mark().id());
     if (seen.hold.purpose() != format::Hold::WINDOW || referee_.may_be_purged(mark) ||
+        referee_.ballast.contains(mark) ||
         (referee_.promises.contains(mark) && referee_.promises.at(mark).is_binned))
       continue;
     referee_.require(found.contains(mark) || (!seen.acknowledged && live_holders(mark).empty()),
@@ -171,7 +194,7 @@ void Audit::check_listed(const os::Address& gateway, const MarkSummary& summary)
         "rule 10: {} counts a copy of mark {} on {}, which has none", gateway, mark,
         holder.address());
   }
-  referee_.require(!repair_had_room() || referee_.spread_enough(holders, kCopies),
+  referee_.require(!repair_had_room() || referee_.spread_enough(holders, zones_for_repair()),
                    "{} says that mark {} is only on {}", gateway, mark, fmt::join(holders, ", "));
 }
 

@@ -21,7 +21,9 @@ class Audit {
 
  private:
   void check_without_gateways(const MarkId& mark, const Promise& promise);
+  unsigned zones_for_repair() const;
   void check_copies();
+  void check_ballast();
   void check_releases();
   void check_list(const os::Address& gateway);
   void check_listed(const os::Address& gateway, const protocol::MarkSummary& summary);

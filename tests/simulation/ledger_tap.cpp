@@ -157,6 +157,7 @@ void LedgerTap::check_proposal(const Proposal& proposal, const ledger::Head& pre
 
 void LedgerTap::check_purge(const Proposal& proposal, const MarkId& mark) {
   if (purged_.contains(mark)) return;  // A holder has told a rebuilt ledger of it.
+  if (referee_.ballast.contains(mark)) referee_.ballast.at(mark).purge_proposed = true;
   const auto promise = referee_.promises.find(mark);
   if (promise != referee_.promises.end()) {
     promise->second.purge_proposed = true;

@@ -26,6 +26,8 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--changes", [&] { scenario = simulation::run_changes; },
       "Edits, releases, drains and revocations");
+  app.add_flag_callback(
+      "--bins", [&] { scenario = simulation::run_full_bins; }, "Released marks fill every disk");
   app.add_flag("--trace", trace, "Print every service's log, and each fault");
   CLI11_PARSE(app, argc, argv);
   log::set_level(trace ? log::Level::kDebug : log::Level::kOff);

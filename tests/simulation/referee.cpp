@@ -144,6 +144,11 @@ bool Referee::recently_harmed(const os::Address& recorder) const {
   return recent(harmed_) || recent(rotted_) || has_hidden_rot(recorder);
 }
 
+bool Referee::was_ever_harmed(const os::Address& recorder) const {
+  const std::string& machine = studio_.recorder_at(recorder).machine;
+  return harmed_.contains(machine) || ever_rotted_.contains(machine);
+}
+
 bool Referee::spread_enough(const std::set<os::Address>& recorders, unsigned zones) const {
   std::set<std::string> on_machines;
   std::set<std::string> in_zones;
@@ -161,7 +166,8 @@ bool Referee::may_be_released(const MarkId& mark) const {
 }
 
 bool Referee::may_be_purged(const MarkId& mark) const {
-  return promises.contains(mark) && promises.at(mark).purge_proposed;
+  return (promises.contains(mark) && promises.at(mark).purge_proposed) ||
+         (ballast.contains(mark) && ballast.at(mark).purge_proposed);
 }
 
 void Referee::record(const MarkId& mark, Operation operation) {

@@ -35,6 +35,11 @@ struct SeenHold {
   bool withdrawn = false;
 };
 
+// A released mark that only takes room.
+struct Ballast {
+  bool purge_proposed = false;
+};
+
 struct Verdict {
   std::vector<std::string> violations;
   std::map<std::string, uint64_t> reached;  // How often each situation arose.
@@ -56,13 +61,17 @@ class Referee {
   // Data on this machine was just destroyed or rolled back.
   void on_harm(const std::string& machine);
   // Bytes on this machine have just rotted.
-  void on_rot(const std::string& machine) { rotted_[machine] = studio_.universe.now(); }
+  void on_rot(const std::string& machine) {
+    rotted_[machine] = studio_.universe.now();
+    ever_rotted_.insert(machine);
+  }
   // Every recorder has had time for a scrub.
   void on_scrubbed() { rotted_.clear(); }
   // Whether its disk has rot that neither a restart nor a scrub need have found yet.
   bool has_hidden_rot(const os::Address& recorder) const;
   // Whether a reply that is in flight may rest on data that this recorder has since lost.
   bool recently_harmed(const os::Address& recorder) const;
+  bool was_ever_harmed(const os::Address& recorder) const;
   void check_budgets();
 
   // Adds an operation that has just ended to the history of a mark, or of any other `subject`.
@@ -84,6 +93,7 @@ class Referee {
   void reach(const std::string& situation) { ++verdict.reached[situation]; }
 
   std::map<MarkId, Promise> promises;
+  std::map<MarkId, Ballast> ballast;
   std::map<HoldId, SeenHold> holds;
   std::map<HoldId, std::set<os::Address>> ever_held;
   std::set<MarkId> enrolled;
@@ -92,7 +102,7 @@ class Referee {
   std::set<os::Address> admitted_in_set_up;
   bool set_up_is_over = false;  // By an entry that was chosen.
   bool ledger_was_full = false;
-  os::Time repair_refused = os::Time::min();  // When a recorder last had no room for one.
+  os::Time repair_refused = os::Time::min();  // When a recorder last rightly had no room for one.
   uint64_t refusals = 0;                      // Of presses.
   os::Address leader;                         // The keeper that last proposed an entry.
   Verdict verdict;
@@ -105,6 +115,7 @@ class Referee {
   Studio& studio_;
   std::map<std::string, std::vector<Operation>> histories_;
   std::map<std::string, os::Time> harmed_;
+  std::set<std::string> ever_rotted_;
   std::map<std::string, os::Time> rotted_;
 };
 

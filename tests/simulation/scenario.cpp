@@ -3,6 +3,7 @@
 #include "base/log.hpp"
 #include "simulation/administrator.hpp"
 #include "simulation/audit.hpp"
+#include "simulation/ballast.hpp"
 #include "simulation/disasters.hpp"
 #include "simulation/engineer.hpp"
 #include "simulation/saboteur.hpp"
@@ -23,6 +24,7 @@ struct Pace {
   os::Duration between_events;
   bool races = false;
   bool changes = false;
+  bool full_bins = false;  // No other mark is then released, since it might keep one copy only.
 };
 
 class Scenario {
@@ -32,6 +34,7 @@ class Scenario {
 
   Verdict run() {
     universe_.run_for(3s);
+    if (pace_.full_bins) fill_bins(studio_, referee_);
     for (const auto& [address, options] : studio_.recorder_options) {
       for (int count = 0; studio_.shape.full_disks && count < 10; ++count) {
         engineer_.start_filling(address, options.budget_bytes / 14);
@@ -94,8 +97,8 @@ class Scenario {
     }
     const uint64_t draw = random_.below(100);
     if (draw < 15) return with_a_mark(&Engineer::start_rerun);
-    if (draw < 20) return hide_a_release();
-    if (draw < 45) return release_any();
+    if (draw < 20 && !pace_.full_bins) return hide_a_release();
+    if (draw < 45 && !pace_.full_bins) return release_any();
     if (draw < 65) return with_a_mark(&Engineer::start_widening);
     if (draw < 75) return with_a_mark(&Engineer::start_marking_again);
     engineer_.start_marking(*studio_.rooms[random_.below(studio_.rooms.size())].game);
@@ -267,7 +270,7 @@ class Scenario {
     audit_changes();
     audit.check_marks();
     // Unmarked history that rots or is rolled back is not copied again, so it survives one round.
-    audit.check_history(round == 0 && !studio_.shape.full_disks);
+    audit.check_history(round == 0 && !studio_.shape.full_disks && !pace_.full_bins);
     // After a move, a room gives the old addresses the time that a restart would take.
     audit.check_a_press(*live_.front(), round < pace_.rounds ? 1s : 4s);
     restore_some();
@@ -345,6 +348,19 @@ Verdict run_changes(uint64_t seed) {
     return drawn;
   };
   return Scenario(seed, shape, {.rounds = 2, .between_events = 300ms, .changes = true}).run();
+}
+
+Verdict run_full_bins(uint64_t seed) {
+  const auto shape = [seed](sim::SeededRandom& random) {
+    Shape drawn = small_shape(random);
+    drawn.one_large_zone = drawn.zones > 0;
+    drawn.full_disks = false;
+    drawn.budget_bytes = Shape().budget_bytes;
+    drawn.mark_share = random.chance(0.5) ? 0.8 : 0.5;
+    if (seed % 2 == 1) drawn.small_fleet = 0;
+    return drawn;
+  };
+  return Scenario(seed, shape, {.rounds = 2, .between_events = 1200ms, .full_bins = true}).run();
 }
 
 Verdict run_large_studio(uint64_t seed) {

@@ -18,6 +18,10 @@ Verdict run_old_tombstones(uint64_t seed);
 // old and cloned disks. What they are told must be linearizable.
 Verdict run_changes(uint64_t seed);
 
+// As the first, but released marks fill every disk, and the zones differ in size. Live marks must
+// get their copies all the same.
+Verdict run_full_bins(uint64_t seed);
+
 // One round with 1,000 recorders.
 Verdict run_large_studio(uint64_t seed);
 

@@ -73,6 +73,16 @@ TEST_F(Simulation, ChangesAreLinearizableAndReachTheRareCases) {
   }
 }
 
+TEST_F(Simulation, FullBinsGiveWayToLiveMarksAndKeepALastCopy) {
+  uint64_t thinned = 0;
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    Verdict verdict = run_full_bins(seed);
+    EXPECT_THAT(verdict.violations, IsEmpty()) << "see: tickrec-simulate --bins --trace " << seed;
+    thinned += verdict.reached["a released mark gave up a copy"];
+  }
+  EXPECT_GT(thinned, 0);
+}
+
 TEST_F(Simulation, ASeedRepeatsExactly) {
   const uint64_t fingerprint = run_small_studio(7).fingerprint;
   EXPECT_EQ(fingerprint, run_small_studio(7).fingerprint);

@@ -24,10 +24,12 @@ Studio::Studio(sim::Universe& in, const Shape& wanted) : universe(in), shape(wan
 
 void Studio::add_recorder(unsigned machine_number, unsigned port) {
   const std::string& machine = recorder_machines[machine_number];
+  const unsigned zone = shape.one_large_zone ? std::min(machine_number / 2, shape.zones - 1)
+                                             : machine_number % std::max(shape.zones, 1U);
   const recorder::RecorderOptions options{
       .listen = fmt::format("{}:{}", machine, port),
       .machine = machine,
-      .zone = shape.zones > 0 ? fmt::format("zone{}", machine_number % shape.zones) : "",
+      .zone = shape.zones > 0 ? fmt::format("zone{}", zone) : "",
       .gateways = gateway_addresses,
       .data = fmt::format("/recorder{}", port),
       .budget_bytes = shape.budget_bytes,

@@ -13,6 +13,7 @@ struct Shape {
   unsigned recorder_machines = 6;
   unsigned doubled_machines = 1;  // These run two recorders, which must count as one.
   unsigned zones = 0;
+  bool one_large_zone = false;  // The others have two machines each.
   unsigned gateways = 2;
   unsigned rooms = 2;
   bool full_disks = false;  // Junk keeps arriving, so that eviction always has work.

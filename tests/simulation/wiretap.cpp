@@ -60,7 +60,8 @@ void Wiretap::on(const Call& call, const Keep& keep, const Keep::Reply& reply) {
   if (reply.answer() == Keep::Reply::SHARE_FULL) {
     referee_.reach("a share was full");
     seen.full.insert(call.to);
-    if (keep.repair()) referee_.repair_refused = studio_.universe.now();
+    if (keep.repair() && !referee_.ballast.contains(mark) && may_be_full_without_ballast(call.to))
+      referee_.repair_refused = studio_.universe.now();
   }
   if (keep.repair()) follow_repair(call.to, id, reply);
   if (reply.answer() != Keep::Reply::HELD) return;
@@ -79,8 +80,23 @@ void Wiretap::on(const Call& call, const Keep& keep, const Keep::Reply& reply) {
   }
   // Follow-ups take the same path and are many. The audit reads what is left of them.
   const auto purpose = keep.hold().purpose();
-  if (purpose == format::Hold::WINDOW || purpose == format::Hold::WIDENED)
+  if (format::is_window(purpose) && !referee_.ballast.contains(mark))
     check_durable(call.to, id, mark);
+}
+
+// By all that it has been offered, whatever it says itself. Ballast must give way to the rest, and
+// its last copies take about a third of a budget.
+bool Wiretap::may_be_full_without_ballast(const os::Address& recorder) const {
+  if (referee_.ballast.empty()) return true;
+  std::map<Bytes, uint64_t> pieces;
+  for (const auto& [id, seen] : referee_.holds) {
+    if (!seen.asked.contains(recorder) || referee_.ballast.contains(MarkId(seen.hold.mark().id())))
+      continue;
+    for (const format::Piece& piece : seen.hold.pieces()) pieces[piece.objects(0)] = piece.bytes();
+  }
+  uint64_t bytes = 0;
+  for (const auto& [root, piece_bytes] : pieces) bytes += piece_bytes;
+  return bytes > studio_.recorder_at(recorder).budget_bytes / 4;
 }
 
 void Wiretap::follow_repair(const os::Address& recorder, const HoldId& hold,

@@ -31,6 +31,7 @@ class Wiretap {
   void on(const Call& call, const protocol::SearchMarks&,
           const protocol::SearchMarks::Reply& reply);
 
+  bool may_be_full_without_ballast(const os::Address& recorder) const;
   void follow_repair(const os::Address& recorder, const HoldId& hold,
                      const protocol::Keep::Reply& reply);
   void check_share(const os::Address& recorder, const HoldId& hold,

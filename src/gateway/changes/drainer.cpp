@@ -110,7 +110,9 @@ os::Task<bool> Drainer::change_state(Receipt receipt, RecorderId id, Drain reque
   // A silent keeper may be what the quorum lacks, so that is not waited for. But half the machines
   // may have most of the seats, and must not vote the other half out.
   const bool gives_up = request.change() != Drain::STOP && !is_up(index_, id);
-  if (!gives_up) co_await proposer_.prepare();
+  // Keepers that a drain has left too few confirm nothing, and its undo may be their only way out.
+  const bool refills = request.change() == Drain::STOP && proposer_.feed().keepers().thinned();
+  if (!gives_up && !refills) co_await proposer_.prepare();
   if (gives_up && !hears_most_machines(index_.fleet())) {
     const os::Outcome<> prepared = co_await os::attempt(proposer_.prepare());
     if (!prepared) {

@@ -72,12 +72,14 @@ MarkAge age_in_this_cluster(const Mark& mark, const Now& now) {
 
 MarkAge age_of(const Mark& mark, const Now& now) {
   MarkAge age = age_in_this_cluster(mark, now);
-  // One that came from a backup was saved before that, and only its own date says when.
-  if (mark.session.imported() && mark.info.origin() != format::MarkInfo::IMPORT) {
+  // One that came from a backup was saved before that, and only its maker's calendar says when.
+  // Release 0.2.0 did not say `recovered`.
+  if (mark.session.recovered() ||
+      (mark.session.imported() && mark.info.origin() != format::MarkInfo::IMPORT)) {
     const uint64_t dated_ms =
         std::max<int64_t>(now.ledger.unix_ms() - std::max<int64_t>(mark.info.made_unix_ms(), 0), 0);
     age.least_by_date_ms = std::max(age.least_by_date_ms, dated_ms);
-    age.most_ms = std::max(age.most_ms, dated_ms);
+    age.most_ms = UINT64_MAX;
     age.most_by_date_ms = std::max(age.most_by_date_ms, dated_ms);
   }
   return age;

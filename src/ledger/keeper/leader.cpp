@@ -148,7 +148,10 @@ os::Task<> Leader::stand() {
 os::Task<bool> Leader::settle(const Batch& batch, Recruiter& recruiter) {
   if (!is_in_step()) co_return false;
   // If they are on old disks, an entry of theirs would rival those that a third has helped choose.
-  if (replica_.head().keepers().thinned()) next_tick_ = host_.loop.now() + kHeartbeat;
+  // A leader of 0.2.0 leaves `thinned` set when it seats the third.
+  const Keepers& keepers = replica_.head().keepers();
+  if (keepers.thinned() && keepers.seats_size() < fewest_keepers(copies_))
+    next_tick_ = host_.loop.now() + kHeartbeat;
   const bool ticks = host_.loop.now() >= next_tick_;
   if (replica_.head().hash() != last_made_) steady_since_ = replica_.entry() + 1;
   const Entry entry = make_entry(batch, recruiter, ticks);

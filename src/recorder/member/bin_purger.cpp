@@ -8,6 +8,8 @@ namespace {
 constexpr os::Duration kPeriod = std::chrono::seconds(1);
 // A press waits for this.
 constexpr os::Duration kPurgeTime = std::chrono::milliseconds(1500);
+// Longer than a press waits for room elsewhere before it is refused.
+constexpr os::Duration kTimeToWithdraw = std::chrono::milliseconds(1500);
 constexpr size_t kMostMarks = 1'000;
 
 }  // namespace
@@ -36,21 +38,38 @@ void BinPurger::note_freed() {
   earned_bytes_ -= std::max<int64_t>(std::exchange(binned_bytes_, binned_bytes) - binned_bytes, 0);
 }
 
-void BinPurger::note_new_hold(uint64_t bytes) {
+void BinPurger::note_new_hold(const HoldId& id, uint64_t bytes) {
   note_freed();
-  has_new_hold_ = store_.holds.binned() > 0 && bytes_over(store_.most_bytes_with_bin()) > 0;
-  earned_bytes_ = has_new_hold_ ? earned_bytes_ + static_cast<int64_t>(bytes) : 0;
+  if (store_.holds.binned() > 0 && bytes_over(store_.most_bytes_with_bin()) > 0) {
+    earned_bytes_ += static_cast<int64_t>(bytes);
+    young_holds_.push_back({id, bytes, loop_.now()});
+  } else {
+    earned_bytes_ = 0;
+    young_holds_.clear();
+  }
+}
+
+void BinPurger::settle_young_holds() {
+  for (; !young_holds_.empty() && young_holds_.front().held + kTimeToWithdraw <= loop_.now();
+       young_holds_.pop_front()) {
+    const YoungHold& hold = young_holds_.front();
+    if (store_.holds.find(hold.id) == nullptr) earned_bytes_ -= static_cast<int64_t>(hold.bytes);
+    has_new_hold_ = true;
+  }
 }
 
 std::vector<MarkId> BinPurger::choose_marks(std::optional<uint64_t> wanted_held_bytes) {
   note_freed();
   if (wanted_held_bytes)
     return store_.holds.oldest_in_bin(bytes_over(*wanted_held_bytes), UINT64_MAX, kMostMarks);
-  if (!std::exchange(has_new_hold_, false) || earned_bytes_ <= 0) return {};
+  settle_young_holds();
+  int64_t earned_bytes = earned_bytes_;
+  for (const YoungHold& hold : young_holds_) earned_bytes -= static_cast<int64_t>(hold.bytes);
+  if (!std::exchange(has_new_hold_, false) || earned_bytes <= 0) return {};
   // A quarter more, since marks are seldom of just one size.
   return store_.holds.oldest_in_bin(
-      std::min<uint64_t>(earned_bytes_, bytes_over(store_.most_bytes_with_bin())),
-      earned_bytes_ + earned_bytes_ / 4, kMostMarks);
+      std::min<uint64_t>(earned_bytes, bytes_over(store_.most_bytes_with_bin())),
+      earned_bytes + earned_bytes / 4, kMostMarks);
 }
 
 os::Task<> BinPurger::run() {

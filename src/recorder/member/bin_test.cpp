@@ -270,6 +270,24 @@ TEST_F(Bin, RepairTakesItsThirdCopiesAndThenItsSecondButNeverItsLast) {
   EXPECT_EQ(count_purged(), 0U);
 }
 
+TEST_F(Bin, OneThatNoLongerFitsAnywhereGivesWayToRooms) {
+  start(3);
+  fill_bins();
+  Machine& machine = machines()[0];
+  machine.options.budget_bytes = 7 * kMB;
+  machine.restart();
+  Room room = new_room();
+  const protocol::Store request = store_of(room, play(room, 10));
+  EXPECT_TRUE(eventually(
+      [&] {
+        return static_cast<bool>(
+            client.run(os::attempt(object_sender.deliver(machine.address(), request))));
+      },
+      30s));
+  EXPECT_EQ(fewest_copies(), 2U);
+  EXPECT_EQ(count_purged(), 0U);
+}
+
 TEST_F(Bin, WithNoQuorumANewMarkTakesItsSpareCopies) {
   start(3);
   fill_bins();
@@ -288,6 +306,23 @@ TEST_F(Bin, PressesThatADiskRefusesAllTheSamePurgeNothing) {
   universe.run_for(10s);
   for (int i = 0; i < 5; ++i)
     EXPECT_EQ(keep(machine, new_keep(kMarkBytes / 2)), Keep::Reply::SHARE_FULL);
+  EXPECT_EQ(count_purged(), 0U);
+}
+
+TEST_F(Bin, PressesThatAreWithdrawnPurgeNothing) {
+  start(3);
+  Machine& machine = machines()[0];
+  fill_share(machine);
+  for (const Keep& request : held) release(request);
+  for (int i = 0; i < 5; ++i) ASSERT_EQ(keep(machine, new_repair()), Keep::Reply::HELD);
+  for (int i = 0; i < 5; ++i) {
+    const Keep press = held_on(machine, kMarkBytes);
+    universe.run_for(800ms);
+    protocol::Append withdrawal;
+    withdrawal.add_tombstones()->set_mark(press.hold().mark().id());
+    withdrawal.mutable_tombstones(0)->set_hold(press.hold().id());
+    ask(machine, withdrawal);
+  }
   EXPECT_EQ(count_purged(), 0U);
 }
 

@@ -6,7 +6,6 @@
 #include "ledger/recovery.hpp"
 #include "ledger/row_value.hpp"
 #include "ledger/rows.hpp"
-#include "ledger/timing.hpp"
 #include "protocol/retry.hpp"
 #include "recorder/member/old_records.hpp"
 
@@ -452,9 +451,7 @@ os::Task<protocol::ReadLedger::Reply> Member::answer(Caller caller, protocol::Re
 os::Task<protocol::GetStanding::Reply> Member::answer(Caller, protocol::GetStanding request) {
   require_unfenced();
   if (!request.prefix().empty()) return ledger::read_ids(client_, request.prefix());
-  const std::chrono::milliseconds patience(request.patience_ms());
-  return ledger::read_standing(client_, MarkId(request.mark()),
-                               std::min(patience, 2 * ledger::kSyncTime));
+  return ledger::read_standing(client_, MarkId(request.mark()));
 }
 
 os::Task<protocol::CatchUp::Reply> Member::answer(Caller caller, protocol::CatchUp request) {

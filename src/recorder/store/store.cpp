@@ -54,6 +54,7 @@ struct Store::Attempt {
   std::vector<format::Object> objects;
   bool repair;
   bool may_prove_spare;
+  bool yields;
   uint64_t most_held_bytes;
   int purges_left = 0;
   int thinnings_left = 0;
@@ -104,6 +105,8 @@ os::Task<Store::Stored> Store::store(protocol::Store request) {
       co_await os::attempt(reclaimer.make_room(bytes, Reclaimer::Writer::kStream));
   if (!room) {
     if (request.ended()) history.end(SessionId(request.session().id()));
+    // Gateways have found no other place for it, and send no repairs to a recorder that refuses.
+    if (thin_bin && excess_bin_bytes() > 0) co_await thin_bin(excess_bin_bytes());
     throw Error(room.error());
   }
   stored.missing = history.store(request, offered);
@@ -188,9 +191,10 @@ os::Task<Keep::Reply> Store::keep(Keep request) {
   attempt.hold = std::move(*request.mutable_hold());
   attempt.repair = request.repair();
   attempt.may_prove_spare = request.repair() && request.may_prove_spare();
+  attempt.yields = request.repair() && request.yields();
   // One for its estimated size, and one for its real size.
   attempt.purges_left = request.repair() ? 0 : 2;
-  attempt.thinnings_left = request.repair() && request.yields() ? 0 : 2;
+  attempt.thinnings_left = attempt.yields ? 0 : 2;
 
   for (int waits = 0; waits < kMostWaits; ++waits) {
     Progress progress = advance(attempt);
@@ -231,8 +235,12 @@ uint64_t Store::share_bytes() const {
 
 // Holds outside the share must not take the room of live sessions on a keeper either.
 uint64_t Store::room_for_holds_bytes() const {
+  return std::max(room_beside_ledger_bytes(), share_bytes());
+}
+
+uint64_t Store::room_beside_ledger_bytes() const {
   const uint64_t most_bytes = volume.capacity().repair_share();
-  return most_bytes - std::min(keeper_bytes, most_bytes - share_bytes());
+  return most_bytes - std::min(keeper_bytes, most_bytes);
 }
 
 // Room that shrinks leaves holds what they had, or the next press would have all the excess purged.
@@ -246,12 +254,12 @@ void Store::note_room() {
 }
 
 uint64_t Store::excess_bin_bytes() const {
-  const uint64_t fitting_bytes = std::max(room_for_holds_bytes(), holds.held_bytes());
+  const uint64_t fitting_bytes = std::max(room_beside_ledger_bytes(), holds.held_bytes());
   return holds.binned() == 0 ? 0 : std::max(holds.all_held_bytes(), fitting_bytes) - fitting_bytes;
 }
 
 uint64_t Store::room_for_bin_bytes() const {
-  return room_for_holds_bytes() - std::min(room_for_holds_bytes(), holds.all_held_bytes());
+  return room_beside_ledger_bytes() - std::min(room_beside_ledger_bytes(), holds.all_held_bytes());
 }
 
 uint64_t Store::most_bytes_with_bin() const {
@@ -306,7 +314,7 @@ Store::Progress Store::advance(Attempt& attempt) {
   if (attempt.repair && copy.reserved())
     settled_at_ = std::max(settled_at_, loop_.now() + kSettlingTime);
   if (!attempt.repair && copy.reserved() && !copy.pins.is_outside_share() && on_new_hold)
-    on_new_hold(copy.own_bytes());
+    on_new_hold(copy.id, copy.own_bytes());
   if (!attempt.repair) copy.made = loop_.now();
   if (!attempt.repair && !copy.within_share)
     most_admitted_bytes_ = std::max(most_admitted_bytes_, holds.held_bytes());
@@ -355,8 +363,9 @@ std::optional<Store::Progress> Store::admit(Copy& copy, Attempt& attempt) {
   if (!fits) return refuse(copy);
   const uint64_t for_presses =
       attempt.may_prove_spare ? share_bytes() / 100 * (100 - protocol::kRoomyPercent) : 0;
-  const uint64_t most_bytes =
-      std::max(room_for_holds_bytes() - for_presses, attempt.repair ? 0 : tolerated_bytes_);
+  const uint64_t room_bytes = attempt.yields ? room_beside_ledger_bytes() : room_for_holds_bytes();
+  const uint64_t most_bytes = std::max(room_bytes - std::min(room_bytes, for_presses),
+                                       attempt.repair ? 0 : tolerated_bytes_);
   if (holds.all_held_bytes() <= most_bytes) return std::nullopt;
   const uint64_t lacking_bytes = holds.all_held_bytes() - most_bytes;
   return take_from_bin(copy, attempt, lacking_bytes, lacking_bytes);

@@ -57,7 +57,7 @@ class Store {
   // ledger has not answered. It does not throw.
   std::function<os::Task<bool>(uint64_t bytes)> purge_from_bin;
   // A new hold has added this many bytes.
-  std::function<void(uint64_t bytes)> on_new_hold;
+  std::function<void(const HoldId&, uint64_t bytes)> on_new_hold;
   // Tries to free this many bytes of the bin with no purge. It may be unset, and does not throw.
   std::function<os::Task<>(uint64_t bytes)> thin_bin;
   uint64_t keeper_bytes = 0;  // Of the ledger's files.
@@ -88,6 +88,7 @@ class Store {
   os::Task<> seek_room(Attempt& attempt, uint64_t bytes);
   os::Task<> consult_archive(Attempt& attempt);
   uint64_t room_for_holds_bytes() const;
+  uint64_t room_beside_ledger_bytes() const;
   void note_room();
   uint64_t most_held_bytes(const protocol::Keep& request) const;
   // Nothing, if the copy fits.

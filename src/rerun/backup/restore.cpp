@@ -152,6 +152,7 @@ class Restorer {
                               .candidates = state_.holders,
                               .more = protocol::placed_by(cluster_.gateways, hold.session())};
     order.hold.mutable_session()->set_imported(true);  // A folder can claim to be anything.
+    order.hold.mutable_session()->set_recovered(true);
     const auto result = cluster_.real.run(protocol::hold_or_withdraw(sender_, order));
     if (result.answer == protocol::HoldResult::Answer::kObjectsGone)
       fail(Cause::kDamaged, "the backup has lost part of {}", format::window_of(hold));

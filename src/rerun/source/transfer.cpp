@@ -217,6 +217,7 @@ Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copie
     hold.mutable_mark()->set_is_from_a_recording(file.archive().kind() ==
                                                  format::ArchiveKind::kRecording);
     hold.mutable_session()->set_imported(true);
+    hold.mutable_session()->clear_recovered();
     if (hold.purpose() == Hold::SPLITS) {
       protocol::HoldOrder one{.hold = hold,
                               .copies = 1,

@@ -292,6 +292,22 @@ def test_a_recovered_mark_is_no_newer_than_its_date(make_small, folder):
         assert new.json("release", "--newer-than=6s", "--yes", *flags)["released"] == []
 
 
+def test_a_recovered_import_is_not_new_but_one_that_is_imported_again_is(make_small, folder):
+    old, new = make_small(), make_small()
+    file = folder.with_name("mark.tickrec")
+    mark, = record(old, 100)
+    old.tickrec("export", mark, "-o", file)
+    imported = old.json("import", file)["mark"]
+    back_up(old, folder)
+    recover(new, folder)
+    file.unlink()
+    new.tickrec("export", imported, "-o", file)
+    again = new.json("import", file)["mark"]
+    wait_for_copies(new, again)
+    released = new.json("release", "--newer-than=1h", "--yes", code=None)["released"]
+    assert released == [again]
+
+
 def test_a_revoked_token_stays_so_and_a_worker_verifies_recovered_marks(make_small, folder):
     cluster = make_small(workers=1)
     mark, = record(cluster, 100)
