@@ -132,21 +132,28 @@ class Search {
     for (const auto& [id, built] : good_) again.libraries_.emplace(id, built.library);
     const Commit culprit = *result_.first_bad;
     const auto outcome = again.try_commit(culprit);
-    const bool is_contradicted =
-        outcome == kGood || std::ranges::any_of(culprit.parents, [&](const std::string& id) {
-          return good_.contains(id) && again.outcome_of(id) == kBad;
-        });
+    bool is_contradicted = outcome == kGood, is_untested = outcome == kSkipped;
+    for (const std::string& id : culprit.parents) {
+      if (is_contradicted || !good_.contains(id) || again.outcome_of(id) != kBad) continue;
+      (again.fails_before(id, first) ? is_untested : is_contradicted) = true;
+    }
     const bool tells_ends_apart = is_contradicted && again.try_ends();
     if (tells_ends_apart && again.narrow()) again.result_.suspects = {again.bad_.commit};
     result_.confirmations = again.result_.tried;
     std::erase_if(again.result_.suspects, [&](const Commit& one) { return one.id == culprit.id; });
     if (!again.result_.suspects.empty()) return name_neither(again.result_.suspects);
-    if (!tells_ends_apart && (is_contradicted || outcome == kSkipped)) {
+    if (!tells_ends_apart && (is_contradicted || is_untested)) {
       result_.caveats.push_back(fmt::format(
           "Plays from step 0 do not tell good commits from bad, so this rests on the recorded "
           "world of step {}.",
           first));
     }
+  }
+
+  // If so, that is another failure than the one that is looked for.
+  bool fails_before(const std::string& id, Step step) const {
+    const auto failure = failures_.find(id);
+    return failure != failures_.end() && failure->second < step;
   }
 
   // Nothing says whether one brought the bug and the other the occasion for it, or the reverse.
@@ -217,6 +224,7 @@ class Search {
       const Report& report = built.play.report;
       if (!result_.symptom) result_.symptom = symptom_of(report);
       tried.finding = look_for(*result_.symptom, report);
+      if (const auto step = report.subject().first_failure()) failures_[commit.id] = *step;
       const bool needs_no_difference =
           result_.symptom == Symptom::kFailsCheck || result_.symptom == Symptom::kStops;
       if (needs_no_difference && tried.finding.outcome != kSkipped &&
@@ -245,6 +253,7 @@ class Search {
   std::map<std::string, Bytes> libraries_;  // That an earlier search has built, by commit.
   Built bad_;                               // The earliest so far.
   std::map<std::string, Built> good_;
+  std::map<std::string, Step> failures_;  // Where each first failed its check or stopped.
   Bisection result_;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <thread>
 
 #include "base/error.hpp"
 #include "base/text.hpp"
@@ -14,6 +15,18 @@ namespace {
 
 namespace fs = std::filesystem;
 using Paths = std::vector<std::string>;
+
+// Files' times may lag the clock by this much.
+constexpr std::chrono::milliseconds kFileTimeGrain{20};
+// For a checked-in file that a build has found stale, so that the next one does too.
+fs::file_time_type long_ago() {
+  return std::chrono::file_clock::from_sys(std::chrono::sys_seconds(std::chrono::days(2)));
+}
+
+void set_times(const std::string& folder, const Paths& paths, fs::file_time_type time) {
+  std::error_code absent;
+  for (const std::string& path : paths) last_write_time(fs::path(folder) / path, time, absent);
+}
 
 // Of those that are checked out: each path, and the commit that `folder` wants there.
 std::map<std::string, std::string> submodules_of(const std::string& folder) {
@@ -68,13 +81,13 @@ void Checkouts::note_start(const std::string& folder) {
   }
 }
 
-// The stash list stays as it is, since the user's own changes may be on top of it.
-void Checkouts::clear_way(const std::string& folder, const std::string& target) const {
+// Gives the paths whose changes it has undone: those that `target` has otherwise, or else all. The
+// stash list stays as it is, since the user's own changes may be on top of it.
+Paths Checkouts::undo_changes(const std::string& folder, const std::string& target,
+                              bool only_in_the_way) const {
   const auto found = starts_.find(folder);
   const Start start = found == starts_.end() ? Start() : found->second;
-  for (const auto& [path, commit] : submodules_of(folder))
-    clear_way(fmt::format("{}/{}", folder, path), "HEAD");
-  if (start.has_changes) return;
+  if (start.has_changes) return {};
   // A file that one commit's build makes may be checked in at another.
   Paths made = differing(folder, {"--diff-filter=A", "HEAD", target});
   std::erase_if(made, [&](const std::string& path) {
@@ -82,27 +95,58 @@ void Checkouts::clear_way(const std::string& folder, const std::string& target) 
     return !exists(status) || is_directory(status) || is_among(start.spared, path);
   });
   if (!made.empty()) for_paths(folder, {"add", "--force"}, made);
-  const Paths changed = differing(folder, {"HEAD"});
-  if (changed.empty()) return;
+  Paths changed = differing(folder, {"HEAD"});
+  if (only_in_the_way) {
+    const Paths moving = differing(folder, {"HEAD", target});
+    std::erase_if(changed, [&](const auto& path) { return std::ranges::count(moving, path) == 0; });
+  }
+  if (changed.empty()) return {};
   const std::string kept = git(folder, {"stash", "create"});
   for_paths(folder, {"restore", "--source=HEAD", "--staged", "--worktree"}, changed);
   std::fprintf(stderr, "Undid changes to %s. To have them, run in %s: git stash apply %s\n",
                printable(fmt::to_string(fmt::join(changed, ", "))).c_str(),
                printable(folder).c_str(), kept.c_str());
+  return changed;
 }
 
-void Checkouts::check_out(const std::string& commit) const {
-  clear_way(top_, commit);
-  git(top_, {"checkout", "--quiet", "--no-overwrite-ignore", "--detach", commit, "--"});
+// The build may then move it to any commit.
+void Checkouts::clean_submodule(const std::string& folder) const {
+  set_times(folder, undo_changes(folder, "HEAD", false), long_ago());
+  for (const auto& [path, commit] : submodules_of(folder))
+    clean_submodule(fmt::format("{}/{}", folder, path));
 }
 
-void Checkouts::put_back() const { put_back(top_, first()); }
+// A file that builds write must seem newer than what was made from it, but older than each source
+// that the checkout changes. Otherwise `make` would take the version that is checked in for fresh.
+void Checkouts::move(const std::string& folder, const std::string& target, bool detaches) {
+  std::set<std::string>& written = written_[folder];
+  for (const Paths& paths : {differing(folder, {"HEAD"}), undo_changes(folder, target, true)})
+    written.insert(paths.begin(), paths.end());
+  Paths replaced = differing(folder, {"HEAD", target});
+  std::erase_if(replaced, [&](const std::string& path) { return !written.contains(path); });
+  const fs::file_time_type before = fs::file_time_type::clock::now();
+  if (!replaced.empty()) std::this_thread::sleep_for(kFileTimeGrain);
+  Paths arguments{"checkout", "--quiet", "--no-overwrite-ignore", target, "--"};
+  if (detaches) arguments.insert(arguments.begin() + 1, "--detach");
+  git(folder, arguments);
+  set_times(folder, replaced, before);
+}
+
+void Checkouts::check_out(const std::string& commit) {
+  const Paths moving =
+      split(git(top_, {"diff-tree", "-r", "--name-only", "-z", "HEAD", commit, "--"}), '\0');
+  for (const auto& [path, wanted] : submodules_of(top_)) {
+    if (std::ranges::count(moving, path) > 0) clean_submodule(fmt::format("{}/{}", top_, path));
+  }
+  move(top_, commit, true);
+}
+
+void Checkouts::put_back() { put_back(top_, first()); }
 
 // `usual` is for a submodule that a build was the first to check out.
-void Checkouts::put_back(const std::string& folder, const std::string& usual) const {
-  const std::string& head = starts_.contains(folder) ? starts_.at(folder).head : usual;
-  clear_way(folder, head);
-  git(folder, {"checkout", "--quiet", "--no-overwrite-ignore", head, "--"});
+void Checkouts::put_back(const std::string& folder, const std::string& usual) {
+  move(folder, starts_.contains(folder) ? starts_.at(folder).head : usual, false);
+  set_times(folder, undo_changes(folder, "HEAD", false), long_ago());
   for (const auto& [path, commit] : submodules_of(folder))
     put_back(fmt::format("{}/{}", folder, path), commit);
 }

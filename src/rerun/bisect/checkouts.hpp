@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 namespace tickrec::rerun {
 
@@ -15,8 +16,8 @@ class Checkouts {
   // Of the current folder's work tree. Throws kRefused if a tracked file has changes.
   Checkouts();
 
-  void check_out(const std::string& commit) const;
-  void put_back() const;
+  void check_out(const std::string& commit);
+  void put_back();
   // A branch, or else a commit's id.
   const std::string& first() const { return starts_.at(top_).head; }
 
@@ -29,11 +30,15 @@ class Checkouts {
   };
 
   void note_start(const std::string& folder);
-  void clear_way(const std::string& folder, const std::string& target) const;
-  void put_back(const std::string& folder, const std::string& usual) const;
+  std::vector<std::string> undo_changes(const std::string& folder, const std::string& target,
+                                        bool only_in_the_way) const;
+  void clean_submodule(const std::string& folder) const;
+  void move(const std::string& folder, const std::string& target, bool detaches);
+  void put_back(const std::string& folder, const std::string& usual);
 
   std::string top_;
-  std::map<std::string, Start> starts_;  // By folder.
+  std::map<std::string, Start> starts_;                   // By folder.
+  std::map<std::string, std::set<std::string>> written_;  // The tracked files that builds change.
 };
 
 }  // namespace tickrec::rerun

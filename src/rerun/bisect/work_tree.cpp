@@ -16,7 +16,7 @@ std::string git(std::vector<std::string> arguments) {
   return rerun::git(".", std::move(arguments));
 }
 
-bool try_to_put_back(const Checkouts& checkouts) try {
+bool try_to_put_back(Checkouts& checkouts) try {
   checkouts.put_back();
   return true;
 } catch (const std::exception& error) {
@@ -25,7 +25,7 @@ bool try_to_put_back(const Checkouts& checkouts) try {
   return false;
 }
 
-[[noreturn]] void guard(const Checkouts& checkouts, int lifeline) {
+[[noreturn]] void guard(Checkouts& checkouts, int lifeline) {
   setsid();
   dup2(lifeline, STDIN_FILENO);
   close_range(STDERR_FILENO + 1, ~0U, 0);

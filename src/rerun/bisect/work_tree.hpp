@@ -40,7 +40,7 @@ class WorkTree {
   bool put_back();
 
  private:
-  const Checkouts checkouts_;
+  Checkouts checkouts_;
   pid_t guard_ = 0;  // While the work tree has moved.
   Fd lifeline_;      // The guard acts once this closes.
 };

@@ -1,5 +1,6 @@
 """`tickrec bisect` names the commit that brought a bug, or says why it cannot."""
 import json
+import os
 import signal
 import subprocess
 from pathlib import Path
@@ -154,6 +155,32 @@ def test_a_change_before_the_window_is_not_put_down_to_a_later_one(tmp_path: Pat
                       TUNING).record(0)
     report = project.bisect(code=INCONCLUSIVE)
     assert [one["subject"] for one in report["suspects"]] == ["c1", "c3"]
+
+
+def test_an_older_bug_before_the_window_casts_no_doubt(tmp_path: Path) -> None:
+    project = Project(tmp_path, ("- armour;", "- armour - 9 * (n == 20);",
+                                 "wind += 1;", "wind += 1; if (n == 30) damage = 5;"),
+                      (), BUG, ()).record()
+    assert answer(project.bisect(*project.check))[0] == "c3"
+
+
+@pytest.mark.parametrize("is_checked_in_anew", [False, True])
+def test_a_stale_generated_file_is_made_anew_for_each_commit(tmp_path: Path,
+                                                             is_checked_in_anew: bool) -> None:
+    project = Project(tmp_path)
+    source, made = project.folder / "hit.txt", project.folder / "hit.h"
+    for number, strength in enumerate([6, 1, 1, 1, 1, 1], 1):
+        source.write_text(f"{strength}\n")
+        made.write_text(f"6 // {number * is_checked_in_anew}\n")
+        if is_checked_in_anew:
+            source.write_text(f"{strength} // {number}\n")
+        project.git("add", "hit.txt", "hit.h")
+        project.commit(("return 6;", 'return\n#include "hit.h"\n;') if number == 1 else ())
+    os.utime(made, (1, 1))
+    refresh = "if [ hit.txt -nt hit.h ]; then cp hit.txt hit.h; fi"
+    report = project.record(0).bisect(*project.check, good="c1", make=f"{refresh}; {MAKE}")
+    assert answer(report)[0] == "c2"
+    assert source.stat().st_mtime > made.stat().st_mtime
 
 
 def test_the_edge_of_a_shallow_clone_is_not_named(tmp_path: Path) -> None:
