@@ -82,6 +82,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 
 ## Recorders and gateways
 
+- [Room for repair beside a full bin](thinning-the-bin.md)
 - [Agreeing on the ledger](ledger-agreement.md)
 - [What the ledger holds, and how a change is judged](changes-in-the-ledger.md)
 - [What a recorder does about the ledger](bin-and-fence.md)
@@ -110,6 +111,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 
 ## Re-runs and verdicts
 
+- [Learning what a field means, for a rebase](learning-fields.md)
 - [One scheduler for all plays](scheduler.md)
 - [Verdicts from exact evidence](verdicts-by-graft.md)
 - [Timing the graft and the ledger](timing-the-graft-and-the-ledger.md)
@@ -159,6 +161,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 
 ## Testing
 
+- [The faults that eased tests hid](eased-tests.md)
 - [What the simulation found](simulation.md)
 - [Simulating changes, and checking that they are linearizable](simulating-changes.md)
 - [A load driver that cannot flatter](load-driver.md)

@@ -4,6 +4,21 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Lost data
 
+- [Losses and holes that no server can know of](what-no-server-can-know.md): **open**
+- [A mark that lost every copy while no gateway ran was not listed as lost](unenrolled-mark-vanishes.md)
+- [An undo by state left marks in the bin, and exited 0](undo-by-state-misses-marks.md)
+- [Each press on a disk that was too full purged the bin again](refused-presses-purge-the-bin.md)
+- [A backup did not fit into a new cluster of the same size](recover-overfills-same-cluster.md)
+- [An older backup brought back a value that a newer one had cleared](older-backup-revives-cleared.md)
+- [A press of an old step was refused after its recorders had moved](old-press-after-move.md)
+- [`release --newer-than` purged old imports after a recovery](newer-than-takes-recovered-import.md)
+- [After a take-over, new files of one name in two folders became one file](new-namesakes-become-one-file.md)
+- [A lost room machine takes a mark's aftermath](lost-machine-takes-aftermath.md): **open**
+- [A room that was killed after a gap got no mark](kill-after-a-gap-has-no-mark.md)
+- [A room that hung while the shares were full seemed to get no mark](hang-with-full-shares.md)
+- [A room that ends while a recorder is tight leaves fewer copies](ended-room-leaves-fewer-copies.md): **open**
+- [Released marks kept live ones short of copies](bin-blocks-repair.md)
+- [A backup exited 0 without a mark that only silent recorders knew](backup-misses-unenrolled-mark.md)
 - [Damage in a backup went unreported](verify-skips-released.md)
 - [An upload lost its tail](upload-loses-its-tail.md)
 - [A mark whose release was undone was not recovered, and was then pruned](undone-release-not-recovered.md)
@@ -28,7 +43,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A press was saved onto a hole in a folder recording](known-11-press-saved-onto-hole.md)
 - [A hung room's session loses its log from step 0](hung-room-loses-start.md)
 - [A host and its container count as two machines](host-and-container-count-twice.md)
-- [Open finds in the fixes of 0.3.0](finds-in-the-fixes.md): **open**
 - [`export --cache` replaced the only copy of a log](export-trusts-its-cache.md)
 - [Exit dropped bytes that send had taken](exit-drops-sent-bytes.md)
 - [Destructor functions ran outside the world](exit-destructor-crashes.md)
@@ -162,14 +176,20 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Marks that do not re-run
 
+- [An engine lost its old answers when it was taken over, served or rebased](taken-over-engine-lacks-answers.md)
+- [An engine's static start time diverged](static-start-time-diverges.md)
+- [A restored engine's `load` got old or no answers](restored-engine-gets-stale-answers.md)
+- [An engine's outside thread was inside its world](outside-thread-is-inside.md)
+- [What an engine's global constructors read was not recorded](global-constructor-reads.md): **partly fixed**
+- [An engine that has read too much needs its session's start](engine-reads-past-the-limit.md): **open**
 - [A long step timed out in every re-run](parallel-load-never-reruns.md)
 - [An outside job's padding reached the world](outside-job-padding.md): **partly fixed**
 - [A restored outside job lost flush-to-zero](outside-job-loses-float-mode.md)
-- [An outside job's crash re-ran as identical](outside-job-crash-lost.md): **partly fixed**
+- [An outside job's crash re-ran as identical](outside-job-crash-lost.md)
 - [A switch under -mcmodel=large trapped in a re-run](large-model-switch-traps.md)
 - [A step that filled its output broke the next checkpoint](full-step-breaks-mark.md)
 - [A fibre that waited in a function with no write marks diverged](fibre-in-unmarked-function.md)
-- [Fourteen bugs of engines that own their memory, lost starts and take-overs](engines-and-take-overs.md): **open**
+- [Fourteen bugs of engines that own their memory, lost starts and take-overs](engines-and-take-overs.md): **partly fixed**
 - [A build that was copied over a running room's spoiled its marks, or killed it](overwritten-build-spoils-mark.md)
 - [In a world of over 1 GiB, copying a struct gave a wrong live hash](large-world-struct-copy.md)
 - [A game that breaks the rules on outside state is told "saved", and its mark never re-runs](known-2-state-outside.md): **partly fixed**
@@ -229,7 +249,49 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
-- [Open cases with no fix tried](cases-with-no-fix-tried.md): **open**
+- [Many widenings made a long session unreachable](widenings-make-session-unreachable.md)
+- [A verdict rests on readings that the room never took](unrecorded-readings-decide.md): **open**
+- [A harmless patch differs by a line's number, a lone `#define` or an address](unmeant-differences.md): **open**
+- [A hang that reads only now and then was blamed on the outside](slow-reading-hang-blamed-outside.md)
+- [A released mark re-ran while the ledger waited for a slow disk](slow-ledger-opens-released-mark.md)
+- [The doctor blamed the game for a call that its container forbids](seccomp-profile-fails-doctor.md)
+- [A harmless edit to a script differs if the script goes by a table's order](script-order-by-address-differs.md): **open**
+- [F8 said "saved" of a mark that had been released meanwhile](saved-though-released.md)
+- [A byte order mark or a tab dropped a rename](renames-silently-dropped.md)
+- [`rebase` kept old tuned values, and renumbered flags kept their old bits](rebase-keeps-old-values.md): **partly fixed**
+- [A patch that only makes a bug rare, or puts it far off, is proved](rare-bug-is-proved.md): **open**
+- [The page kept a patch's verdict across a widening](page-keeps-report-across-widening.md)
+- [A confirmed list can lack a mark that another gateway has shown](other-gateway-lags.md): **open**
+- [Four bugs of servers that are left](open-in-servers.md): **partly fixed**
+- [Neither filter of age found a mark](older-than-misses-marks.md)
+- [An old disk brings a long purged mark back, into the bin](old-disk-revives-forgotten-purge.md): **open**
+- [`rebase` starts a new container empty](new-container-starts-empty.md): **open**
+- [Names were not bound, nor libraries loaded, as by the loader](names-not-bound-as-by-the-loader.md)
+- [Moving a field hid a change to it](moved-field-hides-change.md): **partly fixed**
+- [A check passed over a script's `__index` and `__len` functions](metamethods-read-as-nil.md)
+- [A mark lacked a drop that was counted after its aftermath](mark-hides-late-drop.md)
+- [With the start gone, a patch to a static can be "No difference"](lost-start-static-identical.md): **open**
+- [With the start gone, a patch's own past is unknown](lost-start-hides-earlier-steps.md): **open**
+- [A harmless patch differs by a union's leftovers, a copied struct or a new unit](leftovers-and-units-differ.md): **open**
+- [A server's endless loop passed for the fix of a crash](known-48-hung-server-passes.md)
+- [A patch was said to crash for a call that only the sandbox refuses](known-36-sandbox-crash-blamed-on-patch.md)
+- [A room that was killed while it saved its crash re-ran as identical](killed-while-saving-a-crash.md)
+- [A check passed on an element that is not there](index-out-of-range-is-nil.md)
+- [Dropped frames were counted as one batch of no client](dropped-frames-miscounted.md)
+- [The doctor called a game unsafe for the crash that its mark records](doctor-blames-recorded-crash.md)
+- [`diff` missed values that no path names](diff-misses-held-values.md)
+- [A released mark re-runs from holders that all missed its release](cut-off-holders-open-released-mark.md): **open**
+- [A check reads a derived class's member where the game reads its base's](check-reads-derived-namesake.md): **open**
+- [Verdicts ignore capacities, and assume that disks work](capacities-and-disks-assumed.md): **open**
+- [Some of a server's calls did not answer as Linux does](calls-differ-from-linux.md)
+- [A check misread pointers to functions](callback-misread.md)
+- [`blame` names the next line in optimised code](blame-names-next-line.md): **open**
+- [`bisect` names a commit that only tunes an older bug into the window](bisect-names-tuning-commit.md): **open**
+- [`bisect` named the edge of a shallow clone](bisect-blames-shallow-edge.md)
+- [`bisect` named a commit that only the recorded world made look bad](bisect-blames-harmless-commit.md)
+- [A stream that only appends is said to be at its file's end](appending-stream-is-at-the-end.md): **open**
+- [The API took the last of a repeated field](api-takes-repeated-field.md)
+- [After "Compare afresh", blame gave other writes, and a new global could not be read](afresh-blame-loses-globals.md)
 - [A check took 0 for true](zero-passes-expect.md)
 - [A waiting thread kept an old constant](waiting-thread-keeps-old-constant.md)
 - [A worker showed another mark's patched values, and died of an empty range](view-of-another-marks-patch.md)
@@ -238,7 +300,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`release --undo --state lost` restored the whole bin](undo-by-state-restores-all.md)
 - [`-fdebug-types-section` hid fields](type-units-hide-state.md): **partly fixed**
 - [A sweep counted a rebase as a room](sweep-counts-rebases.md)
-- [A rule does not own up to a session that it never saw](rule-misses-session.md): **open**
+- [A rule does not own up to a session that it never saw](rule-misses-session.md)
 - [A new rule marked incidents that never happened](rule-invents-incidents.md)
 - [`reverse-continue` passed over a hung step](reverse-skips-hung-step.md)
 - [A crash re-ran from an older record of its step, as identical](rescued-crash-keeps-older-record.md)
@@ -250,7 +312,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`rebase` gave a rifle the ammunition of a shotgun](rebase-shuffles-enum-array.md)
 - [A rebased mark no longer tested its bug](rebase-drops-the-bug.md)
 - [A hang that went on reading was blamed on something outside the game](reading-hang-blamed-outside.md)
-- [With no gateway, F8 is refused though three machines have room](press-misses-empty-recorders.md): **open**
+- [With no gateway, F8 is refused though three machines have room](press-misses-empty-recorders.md)
 - [The thread that ends steps took work for waiting, and waiting for work](plain-loop-splits-frame.md)
 - [`diff` and `log` started a patch late](patch-starts-late.md)
 - [The web page showed a failure as a value, and old states as present ones](page-shows-old-states.md)
@@ -259,7 +321,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A change to one of two namesake structs gave a false difference](namesake-struct-differs.md)
 - [A misspelt name passed a check](misspelt-name-passes.md)
 - [Changed state on a server's stack was "Equivalent"](main-loop-patch-equivalent.md)
-- [An extra roll of the dice was proved](lucky-roll-proved.md): **open**
+- [An extra roll of the dice was proved](lucky-roll-proved.md)
 - [Lua entities with other first values were "Equivalent"](lua-start-state-equivalent.md)
 - [Renaming a Lua function hid a real change](lua-refactor-hides-change.md)
 - [An edited Lua callback got a false difference](lua-edited-callback-differs.md)
@@ -270,9 +332,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`log` gave an engine's value of the step before](log-path-is-stale.md)
 - [`log --if` of a reference always held](log-condition-always-true.md)
 - [Libraries and modules were not linked as the loader would](libraries-share-private-names.md)
-- [Unrelated exceptions are one group](group-merges-exceptions.md): **open**
+- [Unrelated exceptions are one group](group-merges-exceptions.md)
 - [A graft misaligned a global](graft-misaligns-global.md)
-- [A graft's verdict is not confirmed in the patch's own room](graft-is-not-confirmed.md): **open**
+- [A graft's verdict is not confirmed in the patch's own room](graft-is-not-confirmed.md)
 - [A static that one build folded away was not compared](folded-static-equivalent.md)
 - [A check read a flexible array as empty](flexible-array-reads-empty.md)
 - [A patch's first `rand()` started afresh in a graft](first-rand-starts-afresh.md)
@@ -523,6 +585,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Access
 
+- [A recorder with a slow clock takes an expired token until it hears the keepers](slow-clock-takes-expired-token.md): **open**
+- [One room can fill the share of all](one-room-fills-the-share.md): **open**
+- [Old settings trust a revoked certificate](old-settings-trust-revoked-server.md): **open**
+- [The doctor has no sandbox, recordings hide nothing, and the stack canary is fixed](no-sandbox-and-no-secrecy.md): **open**
+- [A backup through a gateway of 0.2.0 had no revocations](backup-via-old-gateway-drops-revocations.md)
 - [Requests with no token stopped all HTTP for two minutes](tokenless-requests-stop-http.md)
 - [The manual's Prometheus set-up gave any server a token that purges marks](scraper-token-purges-marks.md)
 - [A revoked token got answers, and its denial went to another caller](revoked-token-gets-answers.md)
@@ -553,12 +620,18 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Hangs and crashes
 
+- [Gateways wait for a replaced disk that had an unsaved press](replaced-disk-is-waited-for.md): **open**
+- [A press of an old step waited for recorders that would never answer](old-press-waits-too-long.md)
+- [A press of an old step never got its answer if its holders were cut off](old-press-fetches-for-ever.md)
+- [One of three recorders that was given up could not be put back](drain-cannot-be-undone.md)
+- [A server's endless loop on another thread makes no hang mark](background-loop-makes-no-mark.md): **open**
+- [A new cluster has no ledger if a named recorder never starts](absent-seed-stops-founding.md): **open**
 - [Refused edits fill the ledger, and stop F8](refused-edits-stop-f8.md)
 - [A disk with no inodes hangs F8, with no warning](no-inodes-no-warning.md)
 - [`log` never ended on a hang's mark](log-never-ends.md)
 - [One frozen holder made each re-run take 60 s](frozen-holder-stalls-rerun.md)
 - [Locks on files and streams took all threads for one](file-lock-hangs.md)
-- [A named pipe hangs a server](fifo-console-hangs-server.md): **open**
+- [A named pipe hangs a server](fifo-console-hangs-server.md)
 - [Signal masks were ignored](blocked-signal-misses-ppoll.md)
 - [F8 waits for a minute in a room that logs thousands of runs a second](press-waits-behind-an-unpaced-log.md)
 - [A disk that was replaced long ago makes a restart count as a new disk](old-replacement-stops-releases.md)
@@ -627,12 +700,35 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Other promises
 
+- [A true fix is `inconclusive` if its bug cannot be moved](steady-inputs-prove-nothing.md): **open**
+- [An export does not wait for a slow recorder](slow-recorder-makes-export-partial.md): **open**
+- [Full shares raised no alert](share-alert-stays-quiet.md)
+- [A server's mark could not be rebased without its start](server-rebase-needs-start.md)
+- [A server that calls `strptime` or `statfs` cannot be re-run](server-calls-not-recorded.md): **open**
+- [A recovered mark took no check if a later widening was lost](recovered-mark-unusable-after-lost-widening.md)
+- [`recover` refused every missing mark while a recorder was down](recover-needs-every-recorder.md)
+- [A check refused a 0 that the game takes for true](present-zero-refused.md)
+- [A new global was doubted for its name](new-global-taken-for-the-librarys.md)
+- [A monitor's token locked the web page](monitor-token-locks-page.md)
+- [A script's local that was made global was `inconclusive`](lua-tidy-up-doubted.md)
+- [With one of two zones lost, checks and patches were refused](lost-zone-refuses-verdicts.md)
+- [A check with other line ends was another check](line-ends-make-another-check.md)
+- [A harmless patch is `inconclusive` beside leaks, or in background work](leaks-and-background-work-doubted.md): **open**
+- [With no quorum, a bin of last copies holds up F8](last-copies-hold-up-f8.md): **open**
+- [A full ledger refuses edits](full-ledger-refuses-edits.md): **open**
+- [With a full bin and no quorum, F8 was refused at half the share](full-bin-refuses-f8.md)
+- [Edits are refused with two of six recorders down, and just after a restart](edits-wait-for-keepers.md): **open**
+- [A fix that changes what a server stores in a database is not proved](database-fix-is-not-proved.md): **open**
+- [No fix of a crash could finish a step that goes on to read](crash-fix-cannot-finish-step.md)
+- [A generated file stranded `bisect` on another commit](bisect-stranded-by-generated-file.md)
+- [`bisect` left a submodule at an old commit](bisect-leaves-old-submodule.md)
+- [`bisect` left the checkout detached when its terminal closed](bisect-hang-up-loses-branch.md)
 - [A server with a Unix listener could not be taken over](take-over-stale-unix-socket.md)
 - [A take-over sent to the recorded clients](take-over-sends-to-old-clients.md)
-- [The routes of a mark and a session lack `drops`](show-has-fields-that-route-lacks.md): **open**
+- [The routes of a mark and a session lack `drops`](show-has-fields-that-route-lacks.md)
 - [A profiler no longer found a game's names](profiler-loses-names.md)
 - [A peek did not wait, and a second group replaced the first](peek-does-not-wait.md)
-- [The web page loses some messages and answers, and does not fit a narrow window](page-has-rough-edges.md): **open**
+- [The web page loses some messages and answers, and does not fit a narrow window](page-has-rough-edges.md)
 - [`log` could not index a vector](log-cannot-index-vector.md)
 - [A batch that could not run left the last green JUnit file](junit-stays-green.md)
 - [A full zone keeps spare copies, and a recorder over its budget](full-zone-keeps-spares.md)

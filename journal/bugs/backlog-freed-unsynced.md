@@ -14,3 +14,5 @@ At first every such call waited. A disk's hiccup then held up the stream, and wo
 **Cost.** About 100 bytes more for each piece and recorder. An ended room waits for one sync, or for 3 s with older recorders. A full buffer still sheds what was taken and not synced, before anything else is lost.
 
 **Test.** `Streaming.KeepsABacklogUntilItsRecordersHaveSynced` and `Streaming.IsNotFinishedUntilItsRecordersHaveSynced`.
+
+**Also shown by** unsent-deleted-unsynced.

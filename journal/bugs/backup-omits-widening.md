@@ -12,3 +12,5 @@ Kind: loss. State: fixed.
 **Cost.** A full export exits 3 while any recorder of its session is silent, since a client's upload has one copy and nobody else knows of it. A mark whose widening is lost needs `--from` and `--to` for a verdict.
 
 **Test.** `tests/e2e/cluster/test_whole_answers.py`, the tests of a widening and of a silent holder.
+
+**Also shown by** backup-skips-silent-widening, known-56-export-lacks-screenshot.

@@ -12,3 +12,5 @@ Kind: loss. State: fixed.
 **Cost.** With no quorum, `export` waits 4 s and exits 3, and `recover` and `rebase` refuse.
 
 **Test.** `tests/e2e/cluster/test_whole_answers.py`, the two tests without the ledger.
+
+**Also shown by** export-has-old-edits.

@@ -12,3 +12,5 @@ Kind: wrong answer. State: fixed.
 **Cost.** Each case takes a process on its worker. A worker's own variable no longer allows imports for the page.
 
 **Test.** `tests/e2e/cluster/test_worker_troubles.py`, the tests of imports and of a narrower window, and `Pieces.HaveOnlyTheLastStepsFullHash`. The large build has no test.
+
+**Also shown by** large-build-fails-batch, workers-ignore-allowed-imports.

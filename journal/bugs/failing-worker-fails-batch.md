@@ -12,3 +12,5 @@ Kind: promise. State: fixed.
 **Cost.** A job that fails everywhere is tried three times.
 
 **Test.** `tests/e2e/cluster/test_worker_troubles.py`, the tests of a worker that cannot play and of a disk that hangs.
+
+**Also shown by** cut-off-worker-keeps-marks, hung-disk-holds-reruns.

@@ -12,3 +12,5 @@ Kind: other promise. State: fixed.
 **Cost.** None.
 
 **Test.** `BalanceTest.AFullThirdZoneStopsNeitherAMoveNorTheDropOfItsSpare`.
+
+**Also shown by** full-zone-pins-lowered-budget.

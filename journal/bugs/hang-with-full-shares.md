@@ -12,3 +12,5 @@ Kind: loss. State: not a bug.
 **Cost.** None.
 
 **Test.** `Unsent.ARefusedHangIsSavedBeforeItsRoomEnds` and `Unsent.ARefusedHangOutlivesItsRoomAndUplinkTogether`.
+
+**Also shown by** known-7-hang-at-full-share.

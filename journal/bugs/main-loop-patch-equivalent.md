@@ -13,3 +13,5 @@ and no difference was found.
 **Cost.** The verdict is `inconclusive`, since nothing names the value.
 
 **Test.** `test_what_a_loop_keeps_on_its_stack_is_state` in `tests/e2e/servers/test_threads.py`.
+
+**Also shown by** stack-array-equivalent, temporary-game-equivalent.

@@ -19,3 +19,5 @@ Kind: verdict. State: fixed.
 A delay after each join only moves the edge, and refuses true presses. Steps that start at random would tell, but games and files count from 0. A `mark` that required the session would end it, at the price of a change to every game's protocol.
 
 **The SDK's part.** A press can now name its session, and `mark` refuses another's. In C that is a new function, since a longer `tickrec_press` would break built servers. A press that names this session skips the guess from visits. A game that names none is as before. The test is `test_server_habits.py::test_a_press_that_names_another_session_is_refused`.
+
+**Also shown by** stale-press-marks-next-session.

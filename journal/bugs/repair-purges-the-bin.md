@@ -12,3 +12,5 @@ Kind: loss. State: fixed.
 **Cost.** A recorder whose bin filled it refused repairs, until [it could thin that](bin-blocks-repair.md).
 
 **Test.** `Bin.RepairPurgesNothingAndANewMarkOnlyItsOwnSize` and `Bin.ALoweredBudgetOrAFilledDiskPurgesNothing`.
+
+**Also shown by** lower-budget-purges-bin, full-disk-purges-bin, over-share-restart-purges-bin, restart-purges-bin, full-zone-purges-bin.

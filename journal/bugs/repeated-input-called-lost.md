@@ -12,3 +12,5 @@ Kind: wrong answer. State: fixed.
 **Cost.** Inputs from late in a long freeze are `unknown`, though the log that would tell is kept.
 
 **Test.** Three tests in `src/rerun/client_views/matcher_test.cpp`: of an input that is applied again, of a screen that stands still, and of a message that came long before.
+
+**Also shown by** frozen-screen-inputs-lost.

@@ -12,3 +12,5 @@ Kind: security. State: fixed.
 **Cost.** None.
 
 **Test.** `tests/e2e/cluster/test_worker_troubles.py::test_a_revoked_token_gets_no_answer_and_spoils_no_others`. The gateway's check has no test.
+
+**Also shown by** merged-play-uses-revoked-token.

@@ -12,3 +12,5 @@ Kind: loss. State: fixed.
 **Cost.** Each run reads the whole backup.
 
 **Test.** `tests/e2e/cluster/test_backup.py::test_every_run_mends_or_names_damage_on_both_shelves`.
+
+**Also shown by** backup-keeps-cut-object.

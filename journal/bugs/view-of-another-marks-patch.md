@@ -12,3 +12,5 @@ Kind: wrong answer. State: fixed.
 **Cost.** Each patched view locates its mark.
 
 **Test.** `tests/e2e/cluster/test_patched_views.py::test_a_view_is_of_its_own_marks_patch_and_of_some_steps`.
+
+**Also shown by** one-request-kills-workers.

@@ -28,3 +28,5 @@ This one is a choice. It has the servers' credentials, with which any recorder g
 Refusing its edits would stop them on a replacement gateway that works today. `AGatewayThatWasNeverAdmittedEditsNoMark` has it.
 
 **Cost.** None.
+
+**Also shown by** known-2-two-keepers-go-back, known-3-test-recorders-take-marks.

@@ -273,7 +273,7 @@ TEST_P(FoundingAsTheSetUpEnds, LeavesTheGatewayAdmitted) {
 
 INSTANTIATE_TEST_SUITE_P(DelaysMs, FoundingAsTheSetUpEnds, ::testing::Range(0, 3000, 250));
 
-// An open bug: see docs/known-issues.md.
+// An open bug: see the README.
 TEST_F(Founding, DISABLED_EmptiedRecordersConfirmNothingThoughTheGatewayIsEmptyToo) {
   running.erase("east");
   universe.storage("east") = {};

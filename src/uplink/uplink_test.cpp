@@ -175,7 +175,7 @@ TEST_F(Streaming, APressThatMeetsTwoSilentRecordersIsAnsweredWithinASecond) {
   expect_saved(mark);
 }
 
-// An open bug: see docs/known-issues.md.
+// An open bug: see the README.
 TEST_F(Streaming, APressAcrossAGapDoesNotWaitASecondForAFrozenRecorder) {
   start_all();
   play(10s);

@@ -4,7 +4,7 @@ import pytest
 from harness import BIN, run
 
 
-@pytest.mark.xfail(strict=True, reason="docs/known-issues.md describes it")
+@pytest.mark.xfail(strict=True, reason="a known issue")
 @pytest.mark.parametrize("program, test", [
     ("gateway_test", "OpenBugs.DISABLED_AnEditOutlastsEveryKeepersOldDisk*"),
     ("gateway_test", "OpenBugs.DISABLED_AnEditWithNoVersion*"),
