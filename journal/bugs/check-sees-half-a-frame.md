@@ -1,5 +1,5 @@
 # A check saw half a frame
-Kind: wrong answers. State: fixed.
+Kind: wrong answers. State: partly fixed.
 
 **Found by** a model tester.
 
@@ -9,12 +9,16 @@ Kind: wrong answers. State: fixed.
 
 **Fix.** The world says whether that thread is inside a frame: it is ready, polls, or waits with no time-out for a thread, a sync or a look-up. A check is not called then. It gets those steps' actions and messages with the next whole frame, so it misses none. If the window ends first, a note says so.
 
-That left a frame that sleeps, or lasts over 64 steps, since it looks like an idle server. So a second copy of the check is shown only the ends of frames. If the first fails while the server waits,
+That left a frame that sleeps, or lasts over 64 steps, since it looks like an idle server. So a second copy of the check is not shown those steps. If the first fails while the server waits,
 and the copy passes at that frame's end, the failure is taken back. From then on only the copy runs.
+
+The first try did that for any wait. A model tester's loop of events then passed, though a packet had broken the rule until the next tick (failure-between-frames-taken-back).
+That is worse than a false failure. Now only a frame's one wait counts, and only if it is a sleep or for another thread.
 
 To put off every step in which the server waits was rejected. A loop that sleeps after its frame and before `tickrec_end_step` would have its failures reported late, or never at the window's end.
 
-**Cost.** A check on a server that calls `tickrec_end_step` runs twice. The first such failure still stands if the window or a sweep's piece ends inside that frame, or the frame lasts over 4,096 steps.
+**Cost.** A check on a server that calls `tickrec_end_step` runs twice. A frame that waits several times, or for input, is still seen half done: it looks just like that loop.
+The first such failure still stands if the window or a sweep's piece ends inside that frame, or the frame lasts over 4,096 steps.
 
 **Test.** `tests/e2e/servers/test_hooks.py::test_a_check_sees_whole_frames_and_all_their_packets`, and `test_frames_and_rebases.py` beside it.
 

@@ -60,8 +60,9 @@ constexpr std::string_view kThreadsSymbol = "tickrec_threads";
 enum class FramePlace : uint8_t {
   kNoSuchThread,
   kInside,   // It works, or waits for others' work.
-  kWaiting,  // For a time or for input, which it may do inside a frame or between two.
-  kAtEnd,
+  kAsleep,   // For the first time since the last frame's end. That may be inside a frame.
+  kAtEnd,    // Of a frame that has waited no more than once.
+  kBetween,  // Any other wait.
 };
 // A global that has that. Builds before 0.3.0 lack it.
 constexpr std::string_view kFramePlaceSymbol = "tickrec_frame_place";

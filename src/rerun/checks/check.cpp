@@ -82,7 +82,7 @@ Check::~Check() = default;
 void Check::look_at(const Sight& sight) {
   using enum ingame::FramePlace;
   const ingame::FramePlace place = sight.world.program().place_in_frame(sight.world.world());
-  const bool is_whole = place == kAtEnd || place == kNoSuchThread;
+  const bool is_whole = place != kInside && place != kAsleep;
   if (place != kNoSuchThread && source_) {
     witness_ = std::make_unique<Check>(*std::exchange(source_, std::nullopt));
     witness_->most_steps_in_frame_ = kMostStepsInLongFrame;
@@ -103,6 +103,7 @@ void Check::look_at(const Sight& sight) {
   look_at_whole_frames(sight, place == kInside);
   if (result_.failures > before.failures && !is_whole && !suspicion_)
     suspicion_ = {before, step_, result_.exercised - before.exercised};
+  if (is_whole && place != kAtEnd) suspicion_.reset();
   ask_witness(sight, is_whole);
 }
 
@@ -126,7 +127,7 @@ void Check::ask_witness(const Sight& sight, bool is_whole) {
   result_.first_failure = suspicion->before.first_failure;
   result_.message = suspicion->before.message;
   result_.notes.push_back(fmt::format(
-      "step {}: it fails only while a frame waits, so from here on it is shown only whole frames",
+      "step {}: it fails only while a frame waits, so from here on it is not shown that wait",
       suspicion->step));
   trusts_only_witness_ = true;
 }

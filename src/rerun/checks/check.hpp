@@ -90,7 +90,7 @@ class Check {
 
   std::optional<OpenFrame> frame_;
   // A server may sleep inside a frame or between two, and the check is shown both. This copy is
-  // shown only the ends of frames. Once it has refuted a failure, it alone goes on.
+  // shown neither. Once it has refuted a failure, it alone goes on.
   std::unique_ptr<Check> witness_;
   std::optional<CheckSource> source_;  // Until the witness has been made.
   std::optional<Suspicion> suspicion_;

@@ -144,3 +144,12 @@ def test_what_a_scripts_function_would_give_is_not_guessed(shop):
     shop.tickrec("find", file, *shop.check("expect(w.lua.hero.id == 1 and not w.lua.hero.dead)"))
     for body in "expect(w.lua.hero.hp ~= 0)", "expect(#w.lua.hero == 0)":
         assert "pairs" in shop.json("find", file, *shop.check(body), code=COULD_NOT_RUN)["error"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_pointer_to_a_base_leads_to_the_bases_member(shop):
+    game = world("Unit* unit = new Boss;", "unit->hp = 0;", """
+        struct Unit { virtual ~Unit() {} int hp = 5; }; struct Boss : Unit { int hp = 9; };""")
+    done = shop.tickrec("find", shop.play(shop.build(game), 10),
+                        *shop.check("expect(w.unit.hp > 0)"), code=None)
+    assert done.returncode in (CHECK_FAILED, COULD_NOT_RUN)

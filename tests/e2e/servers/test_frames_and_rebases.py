@@ -3,7 +3,8 @@ import pytest
 
 from harness import CHECK_FAILED, INCONCLUSIVE, OK
 
-HEAD = """#include <unistd.h>
+HEAD = """#include <poll.h>
+#include <unistd.h>
 #include <thread>
 #include <vector>
 #include <tickrec/server.h>
@@ -11,7 +12,7 @@ HEAD = """#include <unistd.h>
 SUM = "expect(w.purse + w.vault == 9)"
 
 
-def find(servers, frame, body, code):
+def find(servers, frame, body, code, *flags):
     done = servers.record(servers.build_text("server.cpp", HEAD + """
         volatile long purse = 9, vault;
         int main() {
@@ -21,7 +22,7 @@ def find(servers, frame, body, code):
           tickrec_mark(1, "", "");
         }""" % frame))
     (servers.folder / "sum.lua").write_text(f"function check(w, step) {body} end")
-    servers.tickrec("rerun", done.file, "--check", "sum.lua", code=code)
+    servers.tickrec("rerun", done.file, "--check", "sum.lua", *flags, code=code)
     return servers.tickrec("find", done.file, "--check", "sum.lua", code=code).stdout
 
 
@@ -35,6 +36,18 @@ def test_half_a_frame_fails_no_check(servers, wait):
     SUM, "expect(not last or w.purse == last) last = w.purse", "expect(step.number ~= 3)"])
 def test_a_failure_before_a_sleep_stands(servers, body):
     assert "step" in find(servers, "--purse; usleep(100000);", body, CHECK_FAILED)
+
+
+@pytest.mark.parametrize("frame", [
+    "--purse; poll(0, 0, 100); ++vault;", "usleep(50000); --purse; usleep(100000); ++vault;",
+    "--purse; usleep(100000); usleep(1000); ++vault;"])
+def test_so_does_one_that_a_loop_of_events_leaves_until_its_next_tick(servers, frame):
+    find(servers, frame, SUM, CHECK_FAILED)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_window_that_ends_in_half_a_frame_fails_no_check(servers):
+    find(servers, "--purse; usleep(200000); ++vault;", SUM, OK, "--from", 0, "--to", 4)
 
 
 SERVER = HEAD + """

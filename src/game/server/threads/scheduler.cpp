@@ -21,6 +21,8 @@ TICKREC_OUTSIDE tickrec::ingame::Thread* tickrec_running_thread = nullptr;
 // Only the order of turns matters. So this has a name that a comparison passes over.
 uint64_t tickrec_turns = 0;
 tickrec::ingame::FramePlace tickrec_frame_place{};
+// How often the thread that ends steps has waited since it last did so, counting that wait.
+uint64_t tickrec_waits_in_frame = 0;
 extern uint64_t* tickrec_signal_mask;                    // In jumps.S.
 void tickrec_switch_stack(uint64_t* from, uint64_t to);  // In switches.S.
 }
@@ -199,16 +201,17 @@ bool is_inside_frame(const Thread& thread) {
          (thread.key == &outside_events && thread.deadline_ns == kNever);
 }
 
+// One that waits more than once in a frame, or for input, may be a loop of events.
 FramePlace place_in_frame() {
   if (first_by(is_inside_frame, turn_of) != nullptr) return FramePlace::kInside;
-  FramePlace place = FramePlace::kNoSuchThread;
-  for (const Thread* thread = first_thread(); thread != nullptr && !schedule.is_stopped;
-       thread = static_cast<const Thread*>(thread->next)) {
-    if (!thread->ends_steps || thread->state != State::kWaiting) continue;
-    if (thread->key == &schedule) return FramePlace::kAtEnd;
-    place = FramePlace::kWaiting;
-  }
-  return place;
+  const Thread* const thread = first_by(
+      [](const Thread& one) { return one.ends_steps && one.state == State::kWaiting; }, turn_of);
+  if (thread == nullptr || schedule.is_stopped) return FramePlace::kNoSuchThread;
+  if (thread->key == &schedule)
+    return tickrec_waits_in_frame <= 2 ? FramePlace::kAtEnd : FramePlace::kBetween;
+  return tickrec_waits_in_frame == 1 && std::string_view(thread->waits_in).ends_with("sleep")
+             ? FramePlace::kAsleep
+             : FramePlace::kBetween;
 }
 
 // A thread that keeps looking, and never waits, is waiting all the same.
@@ -306,6 +309,7 @@ bool wait(const Wait& wait) {
         wait.call);
   }
   Thread& thread = *tickrec_running_thread;
+  if (thread.ends_steps) ++tickrec_waits_in_frame;
   thread.key = wait.key;
   thread.deadline_ns = std::max(wait.deadline_ns, now_ns() + kShortestWaitNs);
   thread.waiting_since_ns = now_ns();
@@ -404,6 +408,7 @@ extern "C" void tickrec_end_step() {
   tickrec_running_thread->ends_steps = true;
   progress.time_stands_still = true;
   wait({.key = &schedule, .call = "tickrec_end_step", .waker = Waker::kOutside});
+  tickrec_waits_in_frame = 0;
 }
 
 }  // namespace tickrec::ingame
