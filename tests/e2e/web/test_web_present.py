@@ -228,8 +228,9 @@ def test_a_comparison_made_afresh_shows_its_own_writes_and_fits_any_window(
                                (1150, "g_calls", "Step 1150: 249 → 250")]:
         browser.driver.get(f"{here}&step={step}&path={path}")
         browser.click(".blame:not([hidden]) > button")
-        browser.expect(".blame .change", change)
-        assert path == "g_calls" or "game.cpp" in browser.texts(".blame .culprit")[1]
+        patched = ".blame > div > :last-child"
+        browser.expect(f"{patched} .change", change)
+        assert path == "g_calls" or "game.cpp" in browser.texts(f"{patched} .culprit")[0]
 
 
 def test_a_release_whose_answers_are_all_lost_is_not_doubted(cluster, browser):
