@@ -249,6 +249,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
+- [`--full-hash` on workers was of another step](split-full-hash-of-another-step.md)
 - [Many widenings made a long session unreachable](widenings-make-session-unreachable.md)
 - [A verdict rests on readings that the room never took](unrecorded-readings-decide.md): **open**
 - [A harmless patch differs by a line's number, a lone `#define` or an address](unmeant-differences.md): **open**
@@ -700,6 +701,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Other promises
 
+- [A backup on a full disk could not be pruned](full-backup-cannot-prune.md)
 - [A true fix is `inconclusive` if its bug cannot be moved](steady-inputs-prove-nothing.md): **open**
 - [An export does not wait for a slow recorder](slow-recorder-makes-export-partial.md): **open**
 - [Full shares raised no alert](share-alert-stays-quiet.md)

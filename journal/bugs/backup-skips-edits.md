@@ -13,4 +13,4 @@ Kind: loss. State: fixed.
 
 **Test.** `tests/e2e/cluster/test_whole_answers.py`, the two tests without the ledger.
 
-**Also shown by** export-has-old-edits.
+**Also shown by** export-has-old-edits, released-mark-is-widened, widening-a-released-mark.

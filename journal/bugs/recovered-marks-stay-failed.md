@@ -12,3 +12,5 @@ Kind: wrong answer. State: fixed.
 **Cost.** None.
 
 **Test.** `tests/e2e/cluster/test_backup.py::test_a_revoked_token_stays_so_and_a_worker_verifies_recovered_marks` shows the second half. The first has no test.
+
+**Also shown by** recovered-marks-never-verified.
