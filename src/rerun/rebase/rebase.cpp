@@ -156,14 +156,6 @@ std::optional<Accepted> try_world(const std::function<Snapshot()>& make, std::st
   return accepted;
 }
 
-// The build's own world at the window's start shows what new rooms may never come to.
-void learn_from_step_0(const Snapshot& recorded, const Snapshot& own,
-                       types::FieldLessons& lessons) {
-  lessons.learn({lessons.sample(types::kOriginal, recorded.world->view()),
-                 lessons.sample(types::kPatched, own.world->view())},
-                false);
-}
-
 // With the build's tuned values if it plays as it should on those, or else with the recorded ones.
 std::optional<Accepted> try_conversion(const Snapshot& recorded,
                                        const std::vector<std::string>& renames,
@@ -175,9 +167,10 @@ std::optional<Accepted> try_conversion(const Snapshot& recorded,
   const auto convert = [&] {
     types::FieldLessons lessons(*recorded.program, *occasion.patched);
     learn_from_new_rooms(recorded, occasion, lessons);
-    if (std::string unused; from_step_0 && lessons.has_renumbered_names()) {
+    if (std::string unused;
+        from_step_0 && (lessons.has_renumbered_names() || lessons.has_tuned_values())) {
       if (const std::optional<Snapshot> own = attempt(from_step_0, unused))
-        learn_from_step_0(recorded, *own, lessons);
+        lessons.learn_from_own_world(recorded.world->view(), own->world->view());
     }
     converted = convert_world(recorded, renames, occasion, result.notes, &lessons);
     tuned = with_tuned_values(*converted, lessons, on_tuning);

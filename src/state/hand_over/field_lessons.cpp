@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "base/text.hpp"
 #include "state/hand_over/refusal.hpp"
@@ -192,7 +193,34 @@ void FieldLessons::learn_first_values(const std::string& key,
     first = std::move(seen);
   } else if (first && !first->is_of_step_0 && first->values != seen.values) {
     first.reset();
+  } else if (first && first->values != seen.values) {
+    first->varies = true;
   }
+}
+
+bool FieldLessons::has_tuned_values() const {
+  return std::ranges::any_of(first_values_, [](const auto& one) { return one.second.has_value(); });
+}
+
+void FieldLessons::learn_from_own_world(BytesView recorded, BytesView own) {
+  learn({sample(kOriginal, recorded), own_.emplace(sample(kPatched, own))}, false);
+}
+
+// The patch's own world shows that. Without it, only what looks like a setting is trusted.
+bool FieldLessons::may_be_played(const FieldValues& values, size_t position, size_t count,
+                                 Both<int64_t> first) const {
+  if (own_) {
+    const auto own = own_->numbers.find(values.key);
+    if (own == own_->numbers.end() || own->second.empty()) return true;
+    if (own->second.size() == count && position < count)
+      return own->second[position] != first[kPatched];
+    return !is_uniform(own->second) || own->second.front() != first[kPatched];
+  }
+  const Type& type = values.match.original();
+  const double old = type.kind == Kind::kFloat ? std::bit_cast<double>(first[kOriginal])
+                                               : static_cast<double>(first[kOriginal]);
+  return first_values_.at(values.key).value().varies || type.kind == Kind::kEnum || old == 0 ||
+         old == 1 || old == -1;
 }
 
 const FieldLessons::Numbering* FieldLessons::numbering_of(const std::string& key) const {
@@ -284,7 +312,7 @@ std::vector<std::string> FieldLessons::renumber_fields(std::span<char> bytes) {
 std::vector<std::string> FieldLessons::retune_fields(std::span<char> bytes) {
   const WorldView world(walk_.builds().program(kPatched), {bytes.data(), bytes.size()});
   const Sample now = sample(kPatched, {bytes.data(), bytes.size()});
-  std::map<std::string, size_t> met;
+  std::map<std::string, size_t> met, counts;
   std::set<std::string> notes;
   const auto retune_each = [&](const FieldValues& values) {
     const auto known = first_values_.find(values.key);
@@ -300,12 +328,14 @@ std::vector<std::string> FieldLessons::retune_fields(std::span<char> bytes) {
     if (list != on_lists_.end() && list->first.first == values.key && list->second.moves > 0)
       return;
     size_t& place = met[values.key];
+    const size_t position = std::exchange(counts[values.key], counts[values.key] + values.count);
     for (uint64_t i = 0; i < values.count && place < first.values[kOriginal].size(); ++i) {
       const auto pair = for_both([&](Side side) { return first.values[side][place]; });
       place += first.is_for_all ? 0 : 1;
       const uint64_t address = values.address + i * values.stride();
       if (pair[kOriginal] != pair[kPatched] && !lengths_.contains(pair) &&
           !may_be_an_address(pair[kOriginal]) &&
+          !may_be_played(values, position + i, all.size(), pair) &&
           number_at(world, values.match, address, kPatched) == pair[kOriginal] &&
           write_number(bytes, values.match.original(), address, pair[kPatched]))
         notes.insert(

@@ -23,6 +23,9 @@ class FieldLessons {
   FieldLessons(const Program& original, const Program& patched);
 
   bool has_renumbered_names() const { return !numberings_.empty(); }
+  bool has_tuned_values() const;
+  // The patch's own world at the step of the converted one.
+  void learn_from_own_world(BytesView recorded, BytesView own);
   Sample sample(Side side, BytesView world);
   // Of one step, in the order of the steps.
   void learn(const Both<Sample>& samples, bool is_step_0);
@@ -52,16 +55,21 @@ class FieldLessons {
     Both<std::vector<int64_t>> values;  // Of each that a new room has, or one for all.
     bool is_for_all = false;
     bool is_of_step_0 = false;
+    bool varies = false;  // In a new room.
   };
 
   void learn_first_values(const std::string& key, Both<const std::vector<int64_t>*> numbers,
                           bool is_step_0);
+  // Whether play may have set it to the value that the original starts it at.
+  bool may_be_played(const FieldValues& values, size_t position, size_t count,
+                     Both<int64_t> first) const;
   const Numbering* numbering_of(const std::string& key) const;
   // Nothing if the list stays as it is.
   const Numbering* index_of(const FieldValues& list, const WorldView& world) const;
 
   FieldWalk walk_;
   std::vector<Numbering> numberings_;
+  std::optional<Sample> own_;
   Ballot on_numbers_, on_lists_;
   std::map<std::string, std::optional<FirstValues>> first_values_;
   std::set<Both<int64_t>> lengths_;  // Of what a new room has more or fewer of.

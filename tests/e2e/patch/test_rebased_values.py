@@ -81,3 +81,11 @@ def test_a_field_that_moves_into_a_struct_keeps_its_value(shop):
     _, read = rebase(shop, "int gold = 0;", "if (n == 999) gold = 7;", "", "int gold = 0;",
                      "struct { long gems = 0; int gold = 0; } bag;", ") gold", ") bag.gold")
     assert read("bag.gold") == 7
+
+
+@pytest.mark.parametrize("first, keeps_start", [(0, True), (0, False), (40, True)])
+def test_a_value_that_play_has_set_to_the_old_first_one_stays(shop, first, keeps_start):
+    _, read = rebase(shop, f"int owner = {first}, rate = 3;", f"if (n == 999) owner = ({first});",
+                     "", f"owner = {first},", "owner = -1,", "rate = 3", "rate = 8",
+                     keeps_start=keeps_start)
+    assert (read("owner"), read("rate")) == (first, 8)
