@@ -10,5 +10,6 @@ Kind: verdict. State: fixed.
 **Fix.** It then goes on with all other keys.
 The first try also gave the `n` of `{10, 20, n = 2}`, which failed a right check. The second made every list with named fields an error (each-meets-list-fields).
 Now those are left out, as in 0.2.0. Only a named table in a list of tables is an error, since it may be an entry.
+The third also left out the named entries of a table that has no element 1 (each-skips-named-entries). Those are given again.
 
 **Test.** `test_each_meets_every_entry_of_a_table_once` in `tests/e2e/checks/test_silent_passes.py`.

@@ -10,7 +10,7 @@ A rebase lost such a field's value.
 
 **Fix.** What only one build has is paired by its last name: within a struct and its inner structs, and among the root and the globals (`moved_variables.cpp`).
 A difference in such a pair is a doubt that names the step. A rebase carries plain values within a struct over.
-The first try also paired the `x` of a removed vector with that of an unrelated new one, as a model tester's probe showed. Now one of the two must itself be new or gone.
+The first try also paired the `x` of a removed vector with that of an unrelated new one, as a model tester showed (unrelated-fields-paired). Now one of the two must itself be new or gone.
 
 **Cost.** Such a patch is `inconclusive`, and not "Differs". So is one that removes a field and adds an unrelated namesake nearby.
 
