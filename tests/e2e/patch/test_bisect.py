@@ -157,6 +157,14 @@ def test_a_change_before_the_window_is_not_put_down_to_a_later_one(tmp_path: Pat
     assert [one["subject"] for one in report["suspects"]] == ["c1", "c3"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_commit_that_only_tunes_an_older_bug_into_play_is_not_named(tmp_path: Path) -> None:
+    project = Project(tmp_path, ("return 6;", "return hits == 6 ? 1 : 6;"),
+                      ("++hits", "hits += 2")).record()
+    done = run(*project.command(), *project.check, env=project.env, cwd=project.folder, code=None)
+    assert " c2 (Zoë)" not in done.stdout
+
+
 def test_an_older_bug_before_the_window_casts_no_doubt(tmp_path: Path) -> None:
     project = Project(tmp_path, ("- armour;", "- armour - 9 * (n == 20);",
                                  "wind += 1;", "wind += 1; if (n == 30) damage = 5;"),
