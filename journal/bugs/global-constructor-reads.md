@@ -11,7 +11,7 @@ Kind: re-run. State: partly fixed.
 
 To run them wholly inside the world was rejected. A constructor that starts a logger, opens its log or loads a library works today, and would be refused or break. Their `rand()` and their clock, which stands at 0, are already the same in every process.
 
-The first version filed these readings with set-up's others, and left folders out. A constructor that made a folder then still found none, `copy_file` failed, and a re-run that was told of a folder could not list it. Each question now has its own version.
+The first version filed these readings with set-up's others, and left folders out. A constructor that made a folder then still found none, `copy_file` failed, and a re-run that was told of a folder could not list it. Each question now has its own version. A constructor that read over 64 MiB also diverged, in large-constructor-read-diverges, since the player sent all that back in one answer. It now sends none of it.
 
 **Still open:** a mapping that is shared or of over 256 MiB, and `rdtsc`, `rdrand` or `cpuid` in a constructor. A patch's constructor that reads something new gets the re-run's own answer, as in 0.2.0, since a mark does not say whether its constructors were recorded. An instruction's stub may call no import, so it cannot ask for an old answer.
 

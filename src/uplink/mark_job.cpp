@@ -26,6 +26,8 @@ constexpr os::Duration kLateShortcutWait = 10s;
 constexpr os::Duration kLongestAwaited = 10s;
 // Recorders that have been silent for longer than this are taken to be lost.
 constexpr os::Duration kLongestHolderWait = 10min;
+// Each takes up to kRecallWait. A tester is waiting, and the step itself can be saved.
+constexpr int kLooksForWindow = 30;
 // The log ends a run this often by itself.
 constexpr os::Duration kRunInterval = 1s;
 // Clients upload their frames every two seconds.
@@ -178,7 +180,9 @@ os::Task<> MarkJob::wait_for_history() {
 // it has copies, nothing shows that it was evicted, so the press waits.
 os::Task<> MarkJob::wait_for_holders_of_step() {
   const std::vector<StepRange> resident = context_.history.resident_stretches();
-  if (resident.empty() || step() >= resident.front().first) co_return;
+  if (resident.empty()) co_return;
+  if (step() >= resident.front().first)
+    co_return co_await look_for_holders_of_window(resident.front().first);
   std::vector<Piece> found = context_.history.pieces({Piece::BUILD});
   const TakeRecalled take = [&](const protocol::ListPieces::Reply& listed) {
     found.insert(found.end(), listed.pieces().begin(), listed.pieces().end());
@@ -195,6 +199,30 @@ os::Task<> MarkJob::wait_for_holders_of_step() {
     co_await os::sleep(session_.loop(), kRecallWait);
   }
   lost_before_ = resident.front().first;  // To fetch from them would never end.
+}
+
+// The step is in the spool, which begins at `spooled`. If its window's earlier part is only on
+// recorders that stay silent while others take the stream, the mark does without that part.
+os::Task<> MarkJob::look_for_holders_of_window(Step spooled) {
+  const format::WindowPlan window = plan();
+  if (!window.runnable || Step(window.log.front().steps().first()) >= spooled) co_return;
+  std::vector<Piece> found = context_.history.pieces({Piece::BUILD});
+  const TakeRecalled take = [&](const protocol::ListPieces::Reply& listed) {
+    found.insert(found.end(), listed.pieces().begin(), listed.pieces().end());
+    return format::plan_window(
+               found, {window.runnable->first, std::max(window.runnable->first, spooled - 1)})
+        .whole();
+  };
+  for (int looks = 0; looks < kLooksForWindow;) {
+    const size_t silent = co_await recall(context_, record_, take);
+    if (silent < session_.options.copies) co_return;
+    if (context_.streams.flowing()) {
+      ++looks;
+    } else {
+      co_await context_.streams.changed().wait_for(kRecallWait);
+    }
+  }
+  lost_before_ = spooled;
 }
 
 os::Task<> MarkJob::recall_distant_past() {
@@ -335,7 +363,7 @@ bool MarkJob::has_aftermath() const {
 std::vector<Piece> MarkJob::surviving_pieces() const {
   std::vector<Piece> pieces = context_.history.pieces({Piece::BUILD, Piece::BASE, Piece::LOG});
   std::erase_if(pieces, [&](const Piece& piece) {
-    return piece.kind() == Piece::LOG && Step(piece.steps().last()) < lost_before_;
+    return piece.kind() != Piece::BUILD && Step(piece.steps().last()) < lost_before_;
   });
   pieces.insert(pieces.end(), recalled_.begin(), recalled_.end());
   if (record_.has_unfinished_piece()) {

@@ -36,6 +36,7 @@ class MarkJob {
   bool must_put_off(const protocol::HoldResult& result) const;
   os::Task<> wait_for_history();
   os::Task<> wait_for_holders_of_step();
+  os::Task<> look_for_holders_of_window(Step spooled);
   os::Task<> recall_distant_past();
   bool fall_back_before_gap();
   os::Task<> find_shortcut(os::Duration wait);
@@ -61,7 +62,7 @@ class MarkJob {
   MarkUploads uploads_{context_, record_, attempts_};
   std::optional<shared_memory::Answer> put_off_by_;
   bool has_waited_for_base_ = false;
-  Step lost_before_;  // The log of earlier steps counts only if a recorder lists it.
+  Step lost_before_;  // Pieces of earlier steps count only if a recorder lists them.
   os::Time started_;
   os::Time packed_ = started_;             // When the log and the base were there.
   std::optional<Step> late_shortcut_;      // One that the answer did not wait for.

@@ -274,6 +274,18 @@ TEST_F(Streaming, NorForEverForOnesThatAreCutOff) {
   EXPECT_EQ(answer_to(press_at(Step(1000)), 11min).reason, "evicted");
 }
 
+TEST_F(Streaming, AWindowThatBeginsOnSuchRecordersIsShortened) {
+  start_all(6);
+  play(400s);
+  for (const os::Address& address : current_holders()) universe.wires.isolate(machine_of(address));
+  play(20s);
+  const MarkId mark = press(350);
+  play(60s);
+  ASSERT_TRUE(answers.contains(mark));
+  EXPECT_EQ(answers.at(mark).outcome, Outcome::kShortened);
+  expect_saved(mark);
+}
+
 TEST_F(Streaming, TenMinutesCutOffLoseNothing) {
   start_all(8);
   play(50s);

@@ -185,7 +185,7 @@ bool RecordedIo::recall_constructors_answers() {
             .second)
       lent_.push_back(question_of(reading));
   }
-  asked_again_[asker_] = offer->second;
+  asked_again_.try_emplace(asker_);  // Whoever made the offer has them, and they may be large.
   return !lent_.empty();
 }
 

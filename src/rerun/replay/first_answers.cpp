@@ -67,8 +67,11 @@ void note_what_statics_ask(Snapshot& snapshot, const format::SessionInfo& sessio
                            const PlayerOptions& player) {
   auto asked = std::make_shared<std::map<game::Asker, Bytes>>();
   std::set<std::string, std::less<>> unkept;
-  if (snapshot.first_answers)
-    unkept = format::answers_at(*snapshot.first_answers, snapshot.step).unkept_paths;
+  if (snapshot.first_answers) {
+    format::AnswersAtStep answers = format::answers_at(*snapshot.first_answers, snapshot.step);
+    unkept = std::move(answers.unkept_paths);
+    (*asked)[ingame::kConstructorsAsker] = std::move(answers.constructors);
+  }
   const auto take = [&](Step, game::Asker asker, const Bytes& readings) {
     for (const Reading& reading : unpack_readings(readings)) {
       const bool may_be_stale = asker == game::kLoadAsker && unkept.contains(reading.path);

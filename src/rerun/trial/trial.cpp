@@ -47,7 +47,11 @@ void doubt_unhashed_steps(Report& report) {
 void doubt_unreached_failure(const Recording& recording, Report& report) {
   const format::MarkInfo* const mark = recording.mark();
   if (mark == nullptr || mark->unreached_step() <= report.steps.last.number() ||
-      report.steps.last < Step(mark->step()) || report.verdict() != Verdict::kIdentical)
+      report.steps.last < Step(mark->step()))
+    return;
+  const Verdict verdict = report.verdict();
+  if ((verdict != Verdict::kIdentical && verdict != Verdict::kEquivalent) ||
+      (report.patched ? *report.patched : report.original).first_failure())
     return;
   report.doubt = {Doubt::Kind::kUnhashed,
                   fmt::format("{} re-ran, but the room failed in step {}, which lies beyond a gap "
@@ -112,7 +116,7 @@ Report run_trial(Recording& recording, const Trial& trial) {
   if (report.verdict() == Verdict::kDiverged) explain_divergence(recording, trial.player, report);
   doubt_missed_steps(recording, trial, report);
   doubt_unhashed_steps(report);
-  if (!trial.patched && !trial.check) doubt_unreached_failure(recording, report);
+  doubt_unreached_failure(recording, report);
   stage_times.end("finish");
   report.stage_times = stage_times;
   return report;

@@ -10,7 +10,7 @@ import pytest
 
 from duel import Desk, build, read_output
 from harness import BIN, run, wait_until
-from obedient import Server, room_environment
+from obedient import ERRAND, Server, room_environment
 from recordings import wait_until_kept
 
 STALLED = 150
@@ -202,3 +202,6 @@ def test_a_room_that_is_killed_after_a_gap_has_a_mark_of_the_steps_before_it(ser
     server.wait()
     report = rerun(server)
     assert report["verdict"] == "inconclusive" and "failed in step 95" in report["reason"]
+    patched = run(BIN / "tickrec", "rerun", server.file, "--build", ERRAND, "--json",
+                  env=server.env, code=None)
+    assert json.loads(patched.stdout)["verdict"] == "inconclusive"

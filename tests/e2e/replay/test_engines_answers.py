@@ -161,6 +161,17 @@ def test_a_global_may_be_made_from_what_its_constructor_reads(shop, tmp_path, va
         shop.tickrec("rerun", *target)
 
 
+def test_a_constructor_may_read_more_than_one_answer_of_the_player_holds(shop, tmp_path):
+    with open(tmp_path / "pack", "wb") as pack:
+        pack.truncate(70 << 20)
+    file = play(shop, engine("", "drops = {parts};", FILES + """int parts = [] {
+        static char part[1 << 20];
+        int count = 0;
+        for (FILE* pack = fopen("pack", "r"); fread(part, 1, sizeof part, pack) > 0;) ++count;
+        return count; }();"""))
+    shop.tickrec("inspect", file)
+
+
 def test_a_patch_that_starts_to_use_such_a_global_differs(shop):
     source = engine("", "if (n == 1) drops = {speed}; else drops = {0};",
                     FILES + 'int speed = getenv("SPEED") != nullptr;')
