@@ -32,3 +32,4 @@ The seed then still had one mark in two zones of three, as the third zone's only
 ## What it costs
 
 While disks are full, a released mark may be on one machine. If every holder has missed an undo, a restored mark can be thinned too, and is copied again when there is room.
+So is one that is restored after the thinning. Until then [one lost disk can take it](bugs/undone-marks-stay-on-one-disk.md).

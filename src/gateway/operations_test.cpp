@@ -470,11 +470,22 @@ struct FullBins : Operations {
       protocol::Keep keep = keep_of_new_mark(kMarkBytes);
       keep.set_repair(true);
       keep.set_yields(true);
+      // There is always room for this one.
+      protocol::Keep follow_up = keep;
+      follow_up.mutable_hold()->set_id(user.host().random.id<HoldId>().bytes());
+      follow_up.mutable_hold()->set_purpose(format::Hold::CLIENTS);
+      const protocol::Keep small = keep_of_new_mark(10);
+      *follow_up.mutable_hold()->mutable_pieces() = small.hold().pieces();
+      *follow_up.mutable_objects() = small.objects();
       const bool is_live = turn < 6;
       for (int copy = 0; copy < 3; ++copy) {
         const std::string holder(1, "abcdef"[(turn + copy) % 6]);
         const auto reply = server.run(protocol::call(server.host(), holder + ":1", keep, 10s));
-        if (reply.answer() != protocol::Keep::Reply::HELD) ++refused;
+        if (reply.answer() != protocol::Keep::Reply::HELD) {
+          ++refused;
+        } else {
+          server.run(protocol::call(server.host(), holder + ":1", follow_up, 10s));
+        }
       }
       universe.run_for(1s);
       const std::string mark = to_hex(keep.hold().mark().id());
@@ -501,6 +512,22 @@ TEST_F(FullBins, DoNotKeepLiveMarksShortOfCopies) {
   universe.run_for(1min);
   EXPECT_EQ(status().marks().at(MarkSummary::HELD), 6);
   expect_all_to_come_back();
+}
+
+// An open bug: see journal/bugs/undone-marks-stay-on-one-disk.md.
+TEST_F(FullBins, DISABLED_LeaveNoRestoredMarkOnOneDisk) {
+  sim::Process server(universe, "elsewhere");
+  for (const char* holder : {"a", "b", "c", "d", "e", "f"}) {
+    for (int count = 0; count < 20; ++count) {
+      protocol::Keep keep = keep_of_new_mark(kMarkBytes);
+      keep.set_repair(true);
+      server.run(protocol::call(server.host(), fmt::format("{}:1", holder), keep, 10s));
+    }
+  }
+  ASSERT_TRUE(ask(undo));
+  universe.run_for(2min);
+  EXPECT_TRUE(std::ranges::all_of(
+      undo.marks(), [&](const std::string& mark) { return holders_of(mark).size() > 1; }));
 }
 
 TEST_F(FullBins, DoNotHoldUpADrain) {

@@ -17,7 +17,8 @@ bool is_only_second_zone(const Index& index, const Replicated& stored, const Rec
 // A released mark makes do with fewer copies while nobody has room for another. Its holder's word
 // must be newer than the drain, or it may have given its copy up on the strength of the drained
 // one.
-bool makes_do(const Index& index, const KnownHold& hold, const Recorder& draining) {
+bool makes_do(const Index& index, const Mark& mark, const KnownHold& hold,
+              const Recorder& draining) {
   const auto stays = [&](const Copy& copy) {
     return copy.stands() && copy.recorder->last_heard > draining.drain_heard_of + kSilence;
   };
@@ -25,9 +26,12 @@ bool makes_do(const Index& index, const KnownHold& hold, const Recorder& drainin
   const auto helps = [&](const Recorder* recorder) {
     return index.goal().helped_by(recorder->info, spread);
   };
+  // Its holds are copied in order, and take more on disk than their bytes.
+  uint64_t wanted_bytes = 0;
+  for (const KnownHold& each : mark.holds) wanted_bytes += 2 * each.bytes;
   const auto has_room = [&](const Recorder* recorder) {
     return helps(recorder) && (!recorder->usage.has_room_for_bin_bytes() ||
-                               recorder->usage.room_for_bin_bytes() >= hold.bytes);
+                               recorder->usage.room_for_bin_bytes() >= wanted_bytes);
   };
   return std::ranges::any_of(index.fleet().ring(), helps) &&
          std::ranges::any_of(hold.copies, stays) &&
@@ -53,7 +57,7 @@ RepairPlan plan_repair(const Index& index, const Mark& mark, os::Time now, unsig
 bool is_safe_from_drain(const Index& index, const Mark& mark, const Recorder& draining) {
   return std::ranges::all_of(mark.holds, [&](const KnownHold& hold) {
     return hold.ended || hold.copy_on(draining) == nullptr ||
-           (mark.is_binned() && makes_do(index, hold, draining)) ||
+           (mark.is_binned() && makes_do(index, mark, hold, draining)) ||
            (protocol::is_spread_enough(index.fleet(), index.goal(), hold) &&
             !is_only_second_zone(index, hold, draining));
   });

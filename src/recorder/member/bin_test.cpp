@@ -277,13 +277,8 @@ TEST_F(Bin, OneThatNoLongerFitsAnywhereGivesWayToRooms) {
   machine.options.budget_bytes = 7 * kMB;
   machine.restart();
   Room room = new_room();
-  const protocol::Store request = store_of(room, play(room, 10));
-  EXPECT_TRUE(eventually(
-      [&] {
-        return static_cast<bool>(
-            client.run(os::attempt(object_sender.deliver(machine.address(), request))));
-      },
-      30s));
+  universe.run_for(5s);
+  store(machine, room, play(room, 10));
   EXPECT_EQ(fewest_copies(), 2U);
   EXPECT_EQ(count_purged(), 0U);
 }

@@ -100,13 +100,15 @@ os::Task<Store::Stored> Store::store(protocol::Store request) {
   const std::vector<format::Object> offered = take_objects(*request.mutable_objects());
   const uint64_t bytes =
       objects.cost(offered) + (request.pieces().empty() ? 0 : request.ByteSizeLong());
+  // Gateways have found no other place for it, and send no repairs to a recorder that refuses.
+  if (thin_bin && excess_bin_bytes() > 0 &&
+      holds.all_held_bytes() + keeper_bytes + bytes > volume.capacity().for_later_bases())
+    co_await thin_bin(excess_bin_bytes() + bytes);
   if (request.backlog()) reclaimer.admit_backlog(bytes);
   const os::Outcome<> room =
       co_await os::attempt(reclaimer.make_room(bytes, Reclaimer::Writer::kStream));
   if (!room) {
     if (request.ended()) history.end(SessionId(request.session().id()));
-    // Gateways have found no other place for it, and send no repairs to a recorder that refuses.
-    if (thin_bin && excess_bin_bytes() > 0) co_await thin_bin(excess_bin_bytes());
     throw Error(room.error());
   }
   stored.missing = history.store(request, offered);
