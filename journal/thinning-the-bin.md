@@ -33,3 +33,9 @@ The seed then still had one mark in two zones of three, as the third zone's only
 
 While disks are full, a released mark may be on one machine. If every holder has missed an undo, a restored mark can be thinned too, and is copied again when there is room.
 So is one that is restored after the thinning. Until then [one lost disk can take it](bugs/undone-marks-stay-on-one-disk.md).
+
+## Seeds
+
+A build from the middle of this work passed 700 new seeds of the plain scenario, and 419 of 420 with `--changes`. In seed 700334 a mark was called held with a shrunken window, after seven of eight disks were destroyed and the ledger was rebuilt.
+That build let gateways write lost widenings off by the order of a mark's row, which was dropped for [another fix](bugs/recovered-mark-unusable-after-lost-widening.md). That is the likely cause, but it was not shown: without it the seed passes, and its history differs from the disaster on.
+The final code passed 32 more seeds with `--changes`, and 6 with `--bins`. Each of the two mutants of `--bins` fails in its seed 2.
