@@ -115,3 +115,16 @@ def test_a_fix_of_a_crash_can_finish_a_step_that_goes_on_to_read(shop, read):
                  headers=["cstdlib", "sys/random.h", "unistd.h"])
     assert verdicts_of(shop, game, [("abort()", "++dice"), ("abort()", "__builtin_trap()")], 99,
                        [(50, INPUT, 1, "hit")], crashes=True) == ["proved", "crashed"]
+
+
+@pytest.mark.parametrize("rocket", [400, 2900])
+def test_nor_is_one_that_moves_the_dice_past_a_rare_marked_failure(shop, rocket):
+    game = world("int harm = 0, dice = 0;", f"""
+        harm = 0;
+        if (n == 100) harm = 1;
+        if (n == {rocket}) harm = !dice;""")
+    lucky, fix = proofs_of(
+        shop, game, [("harm = 1;", "++dice;"), ("harm = 1;", "harm = 0;", "!dice", "0")],
+        rocket + 20, [], *shop.check(NO_HARM), "--from", 0)
+    assert (lucky["verdict"], fix["verdict"]) == ("inconclusive", "proved")
+    assert f"marked one of step {rocket} may be another bug" in lucky["reason"]

@@ -80,3 +80,50 @@ def test_an_endless_loop_fixes_no_crash_but_long_work_may(desk):
     proof = desk.json("prove", *endless, "--step-timeout", "2s", code=INCONCLUSIVE)
     assert proof["doubt"] == "endless_work"
     desk.tickrec("batch", file, "--build", with_looks("50000000"), "--quick")
+
+
+def test_nor_does_an_endless_wait(desk, crash):
+    patch = build(desk, edited(CRASHING, "++*partner;", "while (!partner) usleep(1000);"))
+    assert desk.json("prove", crash, "--build", patch, code=INCONCLUSIVE)["doubt"] == "endless_work"
+    desk.tickrec("batch", crash, "--build", patch, "--quick", code=CANNOT_BE_TESTED)
+
+
+def test_a_failing_steps_input_that_the_patch_did_not_decode_proves_nothing(desk):
+    game = edited(SERVER, "position += move;", "if (move == 200) abort();")
+    file = desk.record(build(desk, game), code=None).file
+    renumbered = edited(game, "200", "201")
+    filtered = edited(game, "tickrec_put_input", "if (move != 200) tickrec_put_input")
+    for source in renumbered, filtered:
+        proof = desk.json("prove", file, "--build", build(desk, source), code=INCONCLUSIVE)
+        assert proof["doubt"] == "decoder"
+    assert desk.json("prove", file, "--build", build(desk, edited(game, "abort()", "++position"))
+                     )["verdict"] == "proved"
+
+
+TIMING_OUT = """
+#include <arpa/inet.h>
+#include <stdlib.h>
+#include <tickrec/server.h>
+#include <unistd.h>
+int frames, last_heard, rockets;
+__attribute__((noipa)) void fire(void) { if (++rockets > 30) abort(); }
+int main(int count, char** words) {
+  int fd = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0);
+  struct sockaddr_in at = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof at;
+  if (bind(fd, (void*)&at, size) || getsockname(fd, (void*)&at, &size)) return 9;
+  for (char input = 'r';; ++frames, tickrec_end_step(), usleep(33000)) {
+    if (frames % 2 == 0) sendto(fd, &input, 1, 0, (void*)&at, size);
+    if (recv(fd, &input, 1, 0) == 1) last_heard = frames, tickrec_put_input(1, &input, 1);
+    for (uint32_t player; tickrec_take_input(&player, &input, 1);)
+      if (frames - last_heard < 10) fire();
+  }
+}"""
+
+
+def test_a_long_play_keeps_clients_from_timing_out(desk):
+    file = desk.record(build(desk, TIMING_OUT), code=None).file
+    larger, fix = (desk.json("prove", file, "--build", build(desk, edited(TIMING_OUT, *edit)),
+                             code=None) for edit in [("> 30", "> 90"), ("abort()", "rockets = 0")])
+    assert (larger["verdict"], fix["verdict"]) == ("inconclusive", "proved")
+    assert "for longer" in larger["reason"]
