@@ -15,4 +15,4 @@ Kind: wrong answers. State: fixed.
 
 **What failed.** A first attempt confirmed in every trial, so `bisect` and `prove` had to opt out. Now only `rerun`, a batch and the page's report ask for it.
 
-**Test.** `tests/e2e/patch/test_earlier_steps.py`.
+**Test.** `tests/e2e/patch/test_earlier_steps.py`. What stays has an expected failure in `tests/e2e/checks/test_open_luck.py`.

@@ -15,4 +15,4 @@ Kind: wrong answers. State: partly fixed.
 
 **Cost.** Fewer proofs.
 
-**Test.** `tests/e2e/checks/test_obligations.py`.
+**Test.** `tests/e2e/checks/test_obligations.py`. What stays has an expected failure in `tests/e2e/checks/test_open_luck.py`.

@@ -1,5 +1,5 @@
 # An extra roll of the dice was proved
-Kind: wrong answers. State: fixed.
+Kind: wrong answers. State: partly fixed.
 
 **Found by** a model tester: lucky-roll-proved.
 
@@ -15,4 +15,4 @@ Kind: wrong answers. State: fixed.
 
 **Cost.** Up to four hours of play for each proof, spread over its cores.
 
-**Test.** `tests/e2e/checks/test_obligations.py`.
+**Test.** `tests/e2e/checks/test_obligations.py`. What stays has an expected failure in `tests/e2e/checks/test_open_luck.py`.

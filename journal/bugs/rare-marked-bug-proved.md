@@ -13,4 +13,4 @@ Kind: wrong answers. State: partly fixed.
 
 **Cost.** A fix of a failure whose damage later fails the check again, up to five times, is `inconclusive` on a mark of the later failure.
 
-**Test.** `tests/e2e/checks/test_obligations.py`.
+**Test.** `tests/e2e/checks/test_obligations.py`. What stays has an expected failure in `tests/e2e/checks/test_open_luck.py`.

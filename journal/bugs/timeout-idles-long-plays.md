@@ -13,4 +13,4 @@ Kind: wrong answers. State: partly fixed.
 
 **Cost.** One more long play.
 
-**Test.** `tests/e2e/servers/test_patched_servers.py`.
+**Test.** `tests/e2e/servers/test_patched_servers.py`. It has an expected failure for what stays.

@@ -127,3 +127,15 @@ def test_a_long_play_keeps_clients_from_timing_out(desk):
                              code=None) for edit in [("> 30", "> 90"), ("abort()", "rockets = 0")])
     assert (larger["verdict"], fix["verdict"]) == ("inconclusive", "proved")
     assert "for longer" in larger["reason"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_even_if_an_old_packet_is_no_sign_of_life(desk):
+    game = edited(TIMING_OUT, "sendto(fd, &input, 1,", "sendto(fd, &frames, 4,",
+                  "recv(fd, &input, 1, 0) == 1)",
+                  "recv(fd, &stamp, 4, 0) == 4 && stamp > newest) newest = stamp,",
+                  "int frames,", "int stamp, newest, frames,")
+    file = desk.record(build(desk, game), code=None).file
+    larger = build(desk, edited(game, "> 30", "> 90"))
+    proof = desk.json("prove", file, "--build", larger, code=None)
+    assert proof["verdict"] == "inconclusive"

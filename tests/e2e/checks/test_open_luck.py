@@ -1,0 +1,45 @@
+"""Each asserts the right answer where the README's known issues say that there is another."""
+import pytest
+
+from test_obligations import EACH_SHOT, LARGER_POOL, NO_HARM, POOL, SHOTS, verdicts_of
+from workshop import Workshop, edited, world
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+
+
+@pytest.fixture
+def shop(tmp_path):
+    return Workshop(tmp_path)
+
+
+def test_a_patch_that_lacks_only_its_own_past_is_not_said_to_differ_in_the_window(shop):
+    game = world("std::vector<int> hits; int lost = 0;", "/* more */", headers=["vector"])
+    report = shop.try_patch(game, "/* more */",
+                            "if (n == 5) hits.reserve(64); lost += n > 60 && !hits.capacity();")
+    assert report["verdict"] == "equivalent"
+
+
+def test_another_roll_is_not_proved_if_the_sessions_start_is_gone(shop):
+    game = world("int harm = 0, dice = 0;", "if (n == 36'950) harm = (dice + 0) % 4 == 0;")
+    original, patch = shop.build_all(game, edited(game, "+ 0", "+ 1"))
+    file = shop.play_without_start(original, 37_000)
+    assert shop.prove(file, patch, *shop.check(NO_HARM))["verdict"] == "inconclusive"
+
+
+def test_a_larger_pool_is_not_proved_if_the_stamps_are_encoded(shop):
+    game = edited(POOL, "/* stamp */", """
+        const int stamp = tickrec::data_of(action).size();
+        if (stamp <= newest) continue;
+        newest = stamp;""")
+    shots = [(step, kind, client, "x" * step) for step, kind, client, _ in SHOTS]
+    assert verdicts_of(shop, game, [LARGER_POOL], 250, shots,
+                       *shop.check(EACH_SHOT)) == ["inconclusive"]
+
+
+def test_a_marked_failure_among_many_of_another_bug_is_not_proved_by_luck(shop):
+    game = world("int harm = 0, dice = 0;", """
+        harm = 0;
+        if (n % 20 == 0 && n < 200) harm = 1;
+        if (n == 410) harm = !dice;""")
+    assert verdicts_of(shop, game, [("harm = 1;", "++dice;")], 430, [], *shop.check(NO_HARM),
+                       "--from", 0) == ["inconclusive"]
