@@ -51,8 +51,7 @@ constexpr std::array kNotedCalls = {
     SYS_pipe, SYS_pipe2,
 #endif
     SYS_socket, SYS_socketpair, SYS_eventfd2, SYS_epoll_create, SYS_epoll_create1,
-    SYS_timerfd_create, SYS_timer_create, SYS_signalfd4, SYS_inotify_init, SYS_inotify_init1,
-    SYS_shmget, SYS_sysinfo, SYS_mlock};
+    SYS_timerfd_create, SYS_timer_create, SYS_signalfd4, SYS_inotify_init, SYS_inotify_init1};
 // clang-format on
 
 constexpr uint64_t kIoctlTypeMask = 0xff00;

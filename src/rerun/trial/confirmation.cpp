@@ -35,8 +35,16 @@ bool needs_confirming(Recording& recording, const Trial& trial, const PatchRun& 
          recording.reaches({Step(0), report.steps.last});
 }
 
+bool bears_out(const Report& own, const Report& window) {
+  if (own.doubt || own.cut_short || own.patched->first_failure() != window.patched->first_failure())
+    return false;
+  if (has_no_difference(window)) return has_no_difference(own);
+  return own.verdict() == window.verdict() && own.first_departure() == window.first_departure();
+}
+
 // The grafted library is the patch's code at the recorded addresses, so its worlds can be compared
-// by their hashes. Whether the patch stops is for its own library to show.
+// by their hashes. But its constants lie elsewhere, so only the patch's own library can show a
+// difference or a stop.
 Report play_own_room(Recording& recording, const Trial& whole, const PatchRun& window) {
   Occasion occasion(recording, whole);
   PatchedStart own = start_from_step_0(occasion).value();
@@ -47,16 +55,9 @@ Report play_own_room(Recording& recording, const Trial& whole, const PatchRun& w
     grafted.patched.program = taken.patched.program;
     grafted.has_recorded_addresses = grafted.comparing.had_same_bytes = true;
     Report report = run_from(occasion, std::move(grafted)).report;
-    if (!report.subject().stop) return report;
+    if (!report.subject().stop && bears_out(report, window.report)) return report;
   }
   return run_from(occasion, std::move(own)).report;
-}
-
-bool bears_out(const Report& own, const Report& window) {
-  if (own.doubt || own.cut_short || own.patched->first_failure() != window.patched->first_failure())
-    return false;
-  if (has_no_difference(window)) return has_no_difference(own);
-  return own.verdict() == window.verdict() && own.first_departure() == window.first_departure();
 }
 
 Report unconfirmed(Report window, std::string_view why) {

@@ -39,6 +39,22 @@ bool leave_out_events(Play& play, Step from) {
   return !kinds.empty();
 }
 
+// Those of the first half of the steps that have any, among its first so many records.
+void leave_out_early_inputs(Play& play, size_t records) {
+  std::vector<StepRecord*> with_inputs;
+  for (StepRecord& record : play.records | std::views::take(records) | std::views::drop(1)) {
+    if (std::ranges::count(unpack_actions(record.actions), TICKREC_ACTION_INPUT, &Action::kind) > 0)
+      with_inputs.push_back(&record);
+  }
+  for (StepRecord* const record : with_inputs | std::views::take(with_inputs.size() / 2)) {
+    Bytes kept;
+    for (const Action& action : unpack_actions(record->actions)) {
+      if (action.kind != TICKREC_ACTION_INPUT) append_action(kept, action);
+    }
+    record->actions = std::move(kept);
+  }
+}
+
 }  // namespace
 
 // Both builds may stop at the repeat of what no room has twice, such as a backend's reply. The laps
@@ -97,10 +113,12 @@ void Plays::learn_laps(Contenders& lane) {
 }
 
 // It does if a second lap of them leaves the world that no inputs leave, or never gets to the
-// check.
+// check. The first lap lacks the earlier half of its inputs: an old stamp is dropped even if it is
+// new to the game, and a rising id is not.
 bool Plays::ignores_repeated_inputs(Contender patched) const {
   patched.watch = [](const types::WorldView&) {};
   Play play{delay(window_.records, 2 * window_.records.size(), 0)};
+  leave_out_early_inputs(play, window_.records.size());
   const Ending again = run(patched, play);
   for (StepRecord& record : play.records | std::views::drop(window_.records.size()))
     record.actions.clear();

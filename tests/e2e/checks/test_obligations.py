@@ -129,3 +129,13 @@ def test_nor_is_one_that_moves_the_dice_past_a_rare_marked_failure(shop, rocket)
         rocket + 20, [], *shop.check(NO_HARM), "--from", 0)
     assert (lucky["verdict"], fix["verdict"]) == ("inconclusive", "proved")
     assert f"marked one of step {rocket} may be another bug" in lucky["reason"]
+
+
+def test_rising_ids_are_no_stamps(shop):
+    game = world("int harm = 0; std::vector<int> open = std::vector<int>(30);", """
+        for (const auto& action : actions) {
+          const int id = std::stoi(std::string(tickrec::data_of(action))) / 10;
+          if (!std::exchange(open.at(id), 1)) harm = id == 20;
+        }""", headers=["string", "utility", "vector"])
+    assert verdicts_of(shop, game, [("id == 20", "0")], 250, SHOTS,
+                       *shop.check(NO_HARM)) == ["proved"]

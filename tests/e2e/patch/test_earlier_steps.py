@@ -113,3 +113,11 @@ def test_a_slow_step_before_the_window_hides_no_hang(shop):
     report = shop.json("rerun", shop.play(original, 900), "--build", patch, "--step-timeout", "5s",
                        "--from", 0, code=DIFFERS)
     assert (report["patched"]["stop"]["kind"], report["patched"]["stop"]["step"]) == ("hung", 100)
+
+
+def test_where_a_graft_keeps_its_constants_is_no_earlier_difference(shop):
+    game = world("long gold = 0; std::source_location at;",
+                 "if (n == 10) at = std::source_location::current(); /* more */",
+                 headers=["source_location"])
+    report = shop.try_patch(game, "/* more */", "if (n > 999999) gold += 3;")
+    assert (report["verdict"], report["confirmed"]) == ("identical", True)
