@@ -1,5 +1,5 @@
 # Three regressions of the fixes to verdicts
-Kind: wrong answers. State: fixed.
+Kind: wrong answers. State: partly fixed.
 
 **Found by** a model tester (confirmation-blames-graft and renewed-ids-fail-true-fix), and by a test of `rebase`.
 
@@ -8,6 +8,8 @@ Kind: wrong answers. State: fixed.
 **Cause.** The confirmation trusted a difference in the grafted library, whose constants lie elsewhere. A rising id whose repeat does nothing was taken for a stamp. A refusal of `sysinfo` is harmless, but was noted.
 
 **Fix.** Only the patch's own library can overturn the window. A number is a stamp only if the game also ignores an older one that it has never had. `sysinfo`, `mlock` and `shmget` are no longer noted.
+
+**What stays.** If that function has kept an `exception_ptr`, neither library's world can be compared, and the patch is `inconclusive`. `tests/e2e/checks/test_open_luck.py` has an expected failure.
 
 **Cost.** A patch that differs before the window plays from step 0 twice.
 
