@@ -15,7 +15,7 @@ Only the last was built. The figures of the others are worked out, for the case'
 | Let repair use the slack above `live_target` | That is 6% of a budget, or 15 MB on the four survivors, and a dead recorder's marks took 24 MB. Live rooms need it for their next F8 |
 | Keep room for repair free of the bin | New marks would purge sooner all the time, and two losses need twice as much |
 | Have gateways order drops of released marks | Repair and F8 must work with no gateway |
-| **Each recorder gives up its own copies of released marks** | Chosen. It frees up to two thirds of a bin, needs no ledger, and destroys no mark |
+| **Each recorder gives up its own copies of released marks** | Chosen. It frees a third of a bin, needs no ledger, and destroys no mark |
 
 ## How it stays safe
 
@@ -31,8 +31,8 @@ The seed then still had one mark in two zones of three, as the third zone's only
 
 ## What it costs
 
-While disks are full, a released mark may be on one machine. If every holder has missed an undo, a restored mark can be thinned too, and is copied again when there is room.
-So is one that is restored after the thinning. Until then [one lost disk can take it](bugs/undone-marks-stay-on-one-disk.md).
+While disks are full, a released mark may be on two machines, or on one if a live room needed the space. If every holder has missed an undo, a restored mark can be thinned too, and is copied again when there is room.
+At first repair too thinned down to one copy, which [lost marks after an undo](bugs/undone-marks-stay-on-one-disk.md).
 
 ## Seeds
 

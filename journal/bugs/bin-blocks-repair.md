@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** A released mark can have one or two copies while disks are full, so one more lost disk can end its undo. Bins that hold only last copies still block repair, until `release --now`.
 
-**Test.** `tickrec-simulate --bins`, `FullBins.*` and `Bin.RepairTakesItsThirdCopiesAndThenItsSecondButNeverItsLast`.
+**Test.** `tickrec-simulate --bins`, `FullBins.*` and `Bin.RepairTakesItsThirdCopiesButNeverItsSecond`.

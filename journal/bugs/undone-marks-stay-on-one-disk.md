@@ -1,5 +1,5 @@
-# Marks that are restored into a full cluster can stay on one disk
-Kind: loss. State: open.
+# Marks that are restored into a full cluster stayed on one disk
+Kind: loss. State: fixed.
 
 **Found by** a model tester.
 
@@ -7,9 +7,9 @@ Kind: loss. State: open.
 
 **Cause.** [Thinning](../thinning-the-bin.md) leaves some released marks one copy, and repair never takes room from a live mark. It came with that fix.
 
-**Fix.** None. These were worked out, and not built. A floor of two copies leaves live marks short again: in `bin-blocks-repair` about 219 MB would have to fit in 216. The slack above `live_target` holds only a few of those marks. The likely fix is to even copies out: a live mark with one copy takes the room of another's third. Before the thinning, the same space had every mark on two or three disks, and lost none. That changes rule 14 for live marks, and there was no time to have it tested.
-The thinning stays. This takes an undo and a second loss, where 0.2.0 purged these marks outright, and the code after it left marks that were never released short of copies.
+**Fix.** Thinning now stops at two copies, unless a live room would otherwise lose its log or its press. So neither repair nor a drain puts a mark on one disk.
+The other way is to even copies out, so that a live mark with one copy takes the room of another's third. That changes rule 14 for live marks, and was not built.
 
-**Cost.** Such marks are listed as `short` until there is room.
+**Cost.** A bin gives up a third of its room, and not two thirds. So at a very high `mark_share`, a drain can wait until the bin is emptied, and the case drain-waits-for-the-bin fails again. That has no expected failure.
 
-**Test.** Expected to fail: `FullBins.DISABLED_LeaveNoRestoredMarkOnOneDisk`.
+**Test.** `FullBins.LeaveNoRestoredMarkOnOneDisk`. `Bin.RepairTakesItsThirdCopiesButNeverItsSecond` replaces a test that asked for one copy.

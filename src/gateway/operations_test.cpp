@@ -514,8 +514,7 @@ TEST_F(FullBins, DoNotKeepLiveMarksShortOfCopies) {
   expect_all_to_come_back();
 }
 
-// An open bug: see journal/bugs/undone-marks-stay-on-one-disk.md.
-TEST_F(FullBins, DISABLED_LeaveNoRestoredMarkOnOneDisk) {
+TEST_F(FullBins, LeaveNoRestoredMarkOnOneDisk) {
   sim::Process server(universe, "elsewhere");
   for (const char* holder : {"a", "b", "c", "d", "e", "f"}) {
     for (int count = 0; count < 20; ++count) {

@@ -251,7 +251,7 @@ TEST_F(Bin, APressOnAShrunkenDiskPurgesOnlyAboutItsOwnSize) {
   EXPECT_EQ(std::ranges::count_if(held, std::bind_front(&Bin::is_purged, this)), 1);
 }
 
-TEST_F(Bin, RepairTakesItsThirdCopiesAndThenItsSecondButNeverItsLast) {
+TEST_F(Bin, RepairTakesItsThirdCopiesButNeverItsSecond) {
   start(3);
   fill_bins();
   for (int i = 0; i < 5; ++i) {
@@ -266,7 +266,7 @@ TEST_F(Bin, RepairTakesItsThirdCopiesAndThenItsSecondButNeverItsLast) {
       repairs.add(machine.address(), object_sender.deliver(machine.address(), new_repair()));
     while (repairs.pending() > 0) client.run(repairs.next());
   }
-  for (const Keep& request : held) EXPECT_EQ(copies_of(request), 1U);
+  for (const Keep& request : held) EXPECT_EQ(copies_of(request), 2U);
   EXPECT_EQ(count_purged(), 0U);
 }
 

@@ -17,6 +17,9 @@ constexpr os::Duration kConfirmTime = 500ms;
 constexpr uint64_t kMostStaggerMs = 20;
 // After a round that found nothing to give up.
 constexpr os::Duration kRest = 1s;
+// A release may be undone while there is no room to copy its marks again. Only a room that would
+// otherwise lose its log or its press may leave fewer.
+constexpr unsigned kLeastCopies = 2;
 constexpr size_t kMarksInRound = 256;
 constexpr size_t kMarksAtOnce = 16;
 
@@ -35,8 +38,9 @@ BinThinner::BinThinner(os::Host& host, Store& store, const protocol::RecorderInf
   tasks_.spawn(run());
 }
 
-os::Task<> BinThinner::await_room(uint64_t bytes) {
+os::Task<> BinThinner::await_room(uint64_t bytes, bool is_for_room) {
   if (host_.loop.now() < rests_until_) co_return;
+  has_room_waiting_ = has_room_waiting_ || is_for_room;
   const uint64_t bin_bytes = store_.holds.outside_share_bytes();
   co_await rounds_.await(bin_bytes - std::min(bin_bytes, bytes), host_.loop.now() + kPatience);
 }
@@ -44,6 +48,7 @@ os::Task<> BinThinner::await_room(uint64_t bytes) {
 os::Task<> BinThinner::run() {
   for (;;) {
     const uint64_t level_bytes = (co_await rounds_.begin()).value_or(UINT64_MAX);
+    const unsigned least_copies = std::exchange(has_room_waiting_, false) ? 1 : kLeastCopies;
     co_await os::sleep(host_.loop, 1ms * static_cast<int64_t>(host_.random.below(kMostStaggerMs)));
     uint64_t before_bytes = UINT64_MAX;
     while (store_.holds.outside_share_bytes() > level_bytes) {
@@ -52,16 +57,17 @@ os::Task<> BinThinner::run() {
         break;
       }
       before_bytes = store_.holds.outside_share_bytes();
-      co_await thin_to(level_bytes);
+      co_await thin_to(level_bytes, least_copies);
     }
     rounds_.end();
   }
 }
 
-os::Task<> BinThinner::thin_to(uint64_t level_bytes) {
+os::Task<> BinThinner::thin_to(uint64_t level_bytes, unsigned least_copies) {
   std::vector<Candidate> candidates = draw_candidates();
   size_t looked_up = 0;
-  for (size_t copies_left = std::max(copies_, 2U) - 1; copies_left > 0; --copies_left) {
+  for (size_t copies_left = std::max(copies_, least_copies + 1) - 1; copies_left >= least_copies;
+       --copies_left) {
     for (size_t i = 0; i < candidates.size(); ++i) {
       if (store_.holds.outside_share_bytes() <= level_bytes) co_return;
       if (i == looked_up) {

@@ -7,8 +7,8 @@
 namespace tickrec::recorder {
 
 // Makes room without a purge, by giving up this recorder's copies of released marks (rule 14).
-// A copy goes only once another machine, which also has the mark in its bin, has confirmed its own.
-// So a release can still be undone. Marks that keep the most copies go first.
+// A copy goes only once other machines, which also have the mark in their bins, have confirmed
+// theirs. So a release can still be undone. Marks that keep the most copies go first.
 class BinThinner {
  public:
   // All of these must outlive it.
@@ -22,9 +22,9 @@ class BinThinner {
     std::vector<os::Address> others;  // That have some of it.
   };
 
-  os::Task<> await_room(uint64_t bytes);
+  os::Task<> await_room(uint64_t bytes, bool is_for_room);
   os::Task<> run();
-  os::Task<> thin_to(uint64_t level_bytes);
+  os::Task<> thin_to(uint64_t level_bytes, unsigned least_copies);
   std::vector<Candidate> draw_candidates() const;
   os::Task<> find_others(std::span<Candidate> candidates);
   os::Task<> give_up(const Candidate& candidate, size_t copies_left);
@@ -36,7 +36,8 @@ class BinThinner {
   Directory& directory_;
   const unsigned copies_;
   os::Time rests_until_ = os::Time::min();
-  AwaitedRounds rounds_;  // The level is what the bin may take.
+  bool has_room_waiting_ = false;  // Among those that wait for the next round.
+  AwaitedRounds rounds_;           // The level is what the bin may take.
   os::Scope tasks_;
 };
 

@@ -103,7 +103,7 @@ os::Task<Store::Stored> Store::store(protocol::Store request) {
   // Gateways have found no other place for it, and send no repairs to a recorder that refuses.
   if (thin_bin && excess_bin_bytes() > 0 &&
       holds.all_held_bytes() + keeper_bytes + bytes > volume.capacity().for_later_bases())
-    co_await thin_bin(excess_bin_bytes() + bytes);
+    co_await thin_bin(excess_bin_bytes() + bytes, true);
   if (request.backlog()) reclaimer.admit_backlog(bytes);
   const os::Outcome<> room =
       co_await os::attempt(reclaimer.make_room(bytes, Reclaimer::Writer::kStream));
@@ -386,7 +386,7 @@ Store::Progress Store::take_from_bin(Copy& copy, Attempt& attempt, uint64_t lack
   if (thin_bin && attempt.thinnings_left > 0 && (attempt.repair || !holds.is_binned(copy.mark))) {
     --attempt.thinnings_left;
     attempt.disk_is_full = false;
-    return thin_bin(lacking_bytes);
+    return thin_bin(lacking_bytes, !attempt.repair);
   }
   attempt.bin_is_in_the_way = true;
   return refuse(copy);

@@ -59,7 +59,7 @@ class Store {
   // A new hold has added this many bytes.
   std::function<void(const HoldId&, uint64_t bytes)> on_new_hold;
   // Tries to free this many bytes of the bin with no purge. It may be unset, and does not throw.
-  std::function<os::Task<>(uint64_t bytes)> thin_bin;
+  std::function<os::Task<>(uint64_t bytes, bool is_for_room)> thin_bin;
   uint64_t keeper_bytes = 0;  // Of the ledger's files.
   // These two are as in Usage.
   bool is_overfull() const {

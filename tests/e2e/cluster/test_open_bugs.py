@@ -6,7 +6,6 @@ from harness import BIN, run
 
 @pytest.mark.xfail(strict=True, reason="a known issue")
 @pytest.mark.parametrize("program, test", [
-    ("gateway_test", "FullBins.DISABLED_LeaveNoRestoredMarkOnOneDisk"),
     ("gateway_test", "OpenBugs.DISABLED_AnEditOutlastsEveryKeepersOldDisk*"),
     ("gateway_test", "OpenBugs.DISABLED_AnEditWithNoVersion*"),
     ("gateway_test", "OpenBugs.DISABLED_AMarkThatLosesEveryCopy*"),
