@@ -1,5 +1,5 @@
 # A server that waits for ever was "Fixed"
-Kind: wrong answers. State: open.
+Kind: wrong answers. State: fixed.
 
 **Found by** a model tester: frozen-server-proved.
 
@@ -7,10 +7,10 @@ Kind: wrong answers. State: open.
 
 **Cause.** Nothing asked that the patch still takes inputs.
 
-**Fix.** Commit c68fcf52 mended the cases as follows. It came after the release had closed to new fixes, and was taken out again. If the patch has not called `tickrec_take_input` since the original's failure, it plays on through `--step-timeout` of empty steps. It is `inconclusive` if it never calls that, though the original does in empty steps.
+**Fix.** If the patch has not called `tickrec_take_input` since the original's failure, it plays on through `--step-timeout` of empty steps. It is `inconclusive` if it never calls that, though the original does in empty steps.
 
 **What stays.** A server that asks for inputs only when a packet comes is not judged so.
 
 **Cost.** A fix of a server's crash plays its window twice.
 
-**Test.** `tests/e2e/servers/test_patched_servers.py`, expected to fail.
+**Test.** `tests/e2e/servers/test_patched_servers.py`.

@@ -1,5 +1,5 @@
 # A server's clients timed out in every long play
-Kind: wrong answers. State: open.
+Kind: wrong answers. State: partly fixed.
 
 **Found by** a model tester: timeout-idles-long-plays.
 
@@ -7,10 +7,10 @@ Kind: wrong answers. State: open.
 
 **Cause.** Long plays repeat the decoded inputs but no packets, so the server ignored all but the first lap.
 
-**Fix.** Commit c68fcf52 mended the cases as follows. It came after the release had closed to new fixes, and was taken out again. A server's fifth long play repeats the packets too. They may be garbage by then, so a failure counts only if the same play without its later inputs gets further.
+**Fix.** A server's fifth long play repeats the packets too. They may be garbage by then, so a failure counts only if the same play without its later inputs gets further.
 
 **What stays.** A server that does not take an old packet for a sign of life still drops its clients.
 
 **Cost.** One more long play.
 
-**Test.** `tests/e2e/servers/test_patched_servers.py`, expected to fail.
+**Test.** `tests/e2e/servers/test_patched_servers.py`. It has an expected failure for what stays.

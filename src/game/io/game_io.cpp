@@ -112,6 +112,8 @@ uint64_t GameIo::take_digest_of_decoded_inputs() {
   return std::exchange(sources_->state.own_inputs, 0);
 }
 
+InputUse GameIo::take_input_use() { return std::exchange(sources_->state.input_use, {}); }
+
 void GameIo::get_unfinished_results_from(ingame::PackResults* pack) {
   sources_->state.log.get_unfinished_results_from(pack);
 }

@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "base/readings.hpp"
+#include "game/io/input_use.hpp"
 #include "game/io/reading_log.hpp"
 #include "game/runtime/exchange.hpp"
 #include "game/runtime/instructions.hpp"
@@ -91,6 +92,7 @@ class GameIo {
   // Of what a re-run has given to tickrec_put_input() since the last call. It takes the live
   // room's inputs instead.
   uint64_t take_digest_of_decoded_inputs();
+  InputUse take_input_use();  // Since the last call.
 
   // ---- For the Game ----
   void get_unfinished_results_from(ingame::PackResults* pack);

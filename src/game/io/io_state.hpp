@@ -11,6 +11,7 @@
 #include "game/io/file_changes.hpp"
 #include "game/io/held_facts.hpp"
 #include "game/io/held_files.hpp"
+#include "game/io/input_use.hpp"
 #include "game/io/machine_files.hpp"
 #include "game/io/outside_calls.hpp"
 #include "game/io/reading_log.hpp"
@@ -88,8 +89,10 @@ struct IoState {
 
   MachineFiles machine;
   OutsideCalls outside_calls;
-  std::deque<Bytes> decoded_inputs;  // Those that a live server has yet to take.
-  uint64_t own_inputs = 0;           // A digest of those that a re-run has decoded itself.
+  std::deque<Bytes> decoded_inputs;         // Those that a live server has yet to take.
+  uint64_t own_inputs = 0;                  // A digest of those that a re-run has decoded itself.
+  std::deque<uint64_t> own_untaken_inputs;  // A digest of each.
+  InputUse input_use;
   ReadingLog log;
   FileChanges changes;
   std::optional<HeldFiles> held_files;  // These two are for an engine that owns its memory.

@@ -92,14 +92,25 @@ int64_t put_input(IoSource& io, const IoCall& call) {
   } else {
     uint64_t& digest = io.state.own_inputs;
     digest = XXH64(call.bytes().data(), call.bytes().size(), digest);
+    std::deque<uint64_t>& own = io.state.own_untaken_inputs;
+    own.push_back(XXH64(call.bytes().data(), call.bytes().size(), 0));
+    if (own.size() > kMostUntakenInputs) own.pop_front();
   }
   if (inputs.size() > kMostUntakenInputs) inputs.pop_front();
   return 0;
 }
 
+static void note_taken(IoState& state, BytesView input) {
+  std::deque<uint64_t>& own = state.own_untaken_inputs;
+  const auto found = std::ranges::find(own, XXH64(input.data(), input.size(), 0));
+  state.input_use.has_taken_undecoded |= found == own.end();
+  if (found != own.end()) own.erase(own.begin(), found + 1);
+}
+
 int64_t take_input(IoSource& io, const IoCall& call) {
   IoState& state = io.state;
   const bool is_after_step = call.number != 0;
+  state.input_use.has_asked |= !is_after_step;
   const IoQuestion now =
       question_for(Fact::kInput, kInputsSubject,
                    is_after_step ? UINT64_MAX : state.progress.server_calls[kInputsSubject]++);
@@ -111,6 +122,7 @@ int64_t take_input(IoSource& io, const IoCall& call) {
       question_for(Fact::kInput, kInputsSubject, state.progress.next_input));
   if (next == state.answers.end() || next->first > now) return 0;
   state.progress.next_input = next->first.version + 1;
+  if (!io.is_live()) note_taken(state, next->second.bytes);
   return call.give(next->second.bytes);
 }
 

@@ -79,16 +79,16 @@ class Child {
     answer_.set_is_unrecorded(is_unrecorded);
     answer_.set_cause(static_cast<uint32_t>(cause));
     answer_.set_error(text);
-    if (game_ && trap == 0) answer_.set_unrecorded_call(game_->take_unrecorded_call().value_or(""));
+    if (game_ && trap == 0) note_suspects();
     send_answer();
   }
 
-  // The game is about to die, perhaps only because that call has failed in the sandbox.
-  void report_unrecorded_call() {
-    const auto call = watches_imports_ ? game_->take_unrecorded_call() : std::nullopt;
-    if (!call) return;
+  void say_last_words() {
+    if (!game_) return;
     answer_.Clear();
-    answer_.set_unrecorded_call(*call);
+    note_suspects();
+    if (answer_.unrecorded_call().empty() && !answer_.has_taken_undecoded()) return;
+    answer_.set_is_dying(true);
     send_answer();
   }
 
@@ -96,6 +96,14 @@ class Child {
   bool is_unwatched() {
     char byte = 0;
     return is_unwatched_ = is_unwatched_ || recv(kSignalFd, &byte, 1, MSG_DONTWAIT) == 1;
+  }
+
+  // What would not have happened in a room, and may be why the game fails.
+  void note_suspects() {
+    answer_.set_unrecorded_call(game_->take_unrecorded_call().value_or(""));
+    const game::InputUse use = game_->io().take_input_use();
+    answer_.set_has_asked_for_input(use.has_asked);
+    answer_.set_has_taken_undecoded(use.has_taken_undecoded);
   }
 
   // False if the order gets no answer.
@@ -112,7 +120,6 @@ class Child {
         return false;
       case Order::ALLOW_IMPORTS:
         for (const std::string& name : order.allowed_imports()) game_->allow_import(name);
-        watches_imports_ = true;
         return false;
       case Order::READINGS:
         readings_.append(order.readings());
@@ -148,7 +155,7 @@ class Child {
       default:
         resume(order);
     }
-    answer_.set_unrecorded_call(game_->take_unrecorded_call().value_or(""));
+    note_suspects();
     if (const char* const obstacle = game_->obstacle()) answer_.set_obstacle(obstacle);
     for (const auto& [name, digest] : game_->io().other_settings())
       (*answer_.mutable_other_settings())[printable(name)] = digest;
@@ -327,7 +334,6 @@ class Child {
   std::optional<capture::Hasher> hasher_;
   std::optional<AbsentChunks> absent_;
   std::vector<uint32_t> changed_;
-  bool watches_imports_ = false;
   bool is_unwatched_ = false;
   bool has_departed_ = false;
 };
@@ -336,7 +342,7 @@ class Child {
 void report_faults_to(Child& child) {
   static Child* reporter = nullptr;
   reporter = &child;
-  sort_signals_by_sender([] { reporter->report_unrecorded_call(); });
+  sort_signals_by_sender([] { reporter->say_last_words(); });
   struct sigaction action{};
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;
   action.sa_sigaction = [](int signal, siginfo_t* info, void* context) {

@@ -157,6 +157,8 @@ Answer Player::receive_within(os::Duration timeout) {
   // It has failed in the sandbox, and would not in a room.
   if (options_.allowed_imports && !answer.unrecorded_call().empty())
     throw UnrecordableCall(printable(answer.unrecorded_call()));
+  has_taken_undecoded_ = answer.has_taken_undecoded();
+  if (answer.is_dying()) return receive_within(timeout);
   if (static_cast<Cause>(answer.cause()) == Cause::kSystem)
     throw Interrupted(fmt::format("could not go on ({})", printable(answer.error())));
   world_.take(answer, [&](std::span<char> run) { channel_->receive(run, patience); });
@@ -204,10 +206,11 @@ Answer Player::receive_step(Step step, bool is_known_to_finish) {
   const os::Duration timeout =
       options_.step_timeout *
       (is_known_to_finish && step != options_.stalled_step ? kTimeoutsForFinishedStep : 1);
+  has_taken_undecoded_ = false;
   const auto crashed = [&](const std::string& why, uint64_t trap = 0) {
     if (trap == 0) throw_if_refused_in(step);
-    return Stopped(
-        {Stop::Kind::kCrashed, step, fmt::format("crashed in step {} ({})", step, why), trap});
+    return Stopped({Stop::Kind::kCrashed, step, fmt::format("crashed in step {} ({})", step, why),
+                    trap, false, has_taken_undecoded_});
   };
   try {
     Answer answer = receive_within(timeout);

@@ -98,7 +98,8 @@ class Player {
   Fd signals_;
   std::optional<ThreadLimit> thread_limit_;
   std::optional<Process> process_;
-  bool is_ready_ = false;  // Until then the process runs no game.
+  bool has_taken_undecoded_ = false;  // By its last answer or its last words.
+  bool is_ready_ = false;             // Until then the process runs no game.
 };
 
 }  // namespace tickrec::rerun

@@ -17,6 +17,7 @@ struct Stop {
   std::string how;             // Completes "the game ...", and names the step.
   uint64_t trap = 0;           // The address, if it crashed in code that a graft has replaced.
   bool lacks_reading = false;  // It diverged by asking for what the live room did not.
+  bool has_taken_undecoded = false;  // In that step, as an Answer would have said.
 };
 
 // A server has ended by itself. A replay goes on, with steps in which nothing happens.

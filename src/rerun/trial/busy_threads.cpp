@@ -2,13 +2,67 @@
 
 #include "base/text.hpp"
 #include "rerun/trial/later_readings.hpp"
-#include "rerun/trial/play.hpp"
 
 namespace tickrec::rerun {
 namespace {
 
 // A thread that never waits gets well over a tenth of each second of steps.
 constexpr int kTimeoutsOfIdleSteps = 10;
+// In which a server may still be busy with earlier packets.
+constexpr uint64_t kStepsToSettle = 3;
+
+// Plays the recorded steps up to `last`, and then empty ones for `time`. Ends once `is_done`, and
+// is false if it never was.
+bool play_on(const Occasion& occasion, Snapshot start, Step last, os::Duration time,
+             const std::function<bool(const Replay&)>& is_done) {
+  const Trial& trial = occasion.trial;
+  const format::SessionInfo& session = occasion.recording.session();
+  const std::deque<StepRecord> recorded = start.log_cursor.take({start.step, last});
+  std::deque<StepRecord> records = recorded;
+  LaterReadings later(recorded);
+  const Step end = last + time * session.steps_per_second() / std::chrono::seconds(1);
+  for (Step step = last + 1; step <= end; ++step)
+    records.push_back({.step = step, .readings = later.next()});
+  start.log_cursor = LogCursor(std::move(records));
+  const StepRange steps{start.step, end};
+  Replay replay(session, std::move(start), steps,
+                {.player = occasion.patch_player.silent(), .verify = false});
+  for (; !is_done(replay); replay.advance()) {
+    if (replay.at_end()) return false;
+    if (trial.progress) trial.progress(std::min(replay.step(), last), trial.steps);
+  }
+  return true;
+}
+
+// These two complete "the patch ...".
+std::optional<std::string> endless_work(const Occasion& occasion, const PatchedStart& start) {
+  const os::Duration timeout = occasion.trial.player.step_timeout;
+  const Step last = occasion.trial.steps.last;
+  BusyThreads busy;
+  play_on(occasion, start.patched, last, kTimeoutsOfIdleSteps * timeout, [&](const Replay& replay) {
+    busy.note(replay);
+    return replay.step() >= last &&
+           (busy.overdue(timeout) || replay.answer().busy_threads().empty());
+  });
+  const std::optional<Stop> hang = busy.overdue(timeout);
+  return hang && hang->step <= last ? std::optional(hang->how) : std::nullopt;
+}
+
+// Only of a server that asks for inputs even when no packet comes, as the original shows.
+std::optional<std::string> endless_wait(const Occasion& occasion, const PatchedStart& start,
+                                        Step failure) {
+  const os::Duration timeout = occasion.trial.player.step_timeout;
+  const auto asks_after = [&](const Snapshot& build, Step step, Step last) {
+    return play_on(occasion, build, last, timeout, [&](const Replay& replay) {
+      return replay.exit() || (replay.step() > step && replay.answer().has_asked_for_input());
+    });
+  };
+  const Step first = start.original.step;
+  if (asks_after(start.patched, failure, occasion.trial.steps.last) ||
+      !asks_after(start.original, first + kStepsToSettle, first))
+    return std::nullopt;
+  return fmt::format("calls tickrec_take_input() no more after step {}", failure);
+}
 
 }  // namespace
 
@@ -33,29 +87,25 @@ std::optional<Stop> BusyThreads::overdue(os::Duration timeout) const {
 }
 
 void doubt_endless_work(const Occasion& occasion, const PatchedStart& start, Report& report) {
-  if (!report.original.first_failure() || !report.patched || report.patched->first_failure() ||
-      report.is_void() || report.cut_short || report.verdict() == Verdict::kDiverged ||
-      std::ranges::includes(report.original.busy_threads, report.patched->busy_threads))
+  const std::optional<Step> failure = report.original.first_failure();
+  if (!failure || !report.patched || report.patched->first_failure() || report.is_void() ||
+      report.cut_short || report.verdict() == Verdict::kDiverged)
     return;
-  const Trial& trial = occasion.trial;
-  const format::SessionInfo& session = occasion.recording.session();
-  const std::deque<StepRecord> recorded =
-      LogCursor(start.patched.log_cursor).take({start.patched.step, trial.steps.last});
-  Play play{recorded, "in the background"};
-  if (!start.patched.world) play.seed = start.patched.seed;
-  LaterReadings later(recorded);
-  const uint64_t idle_steps = kTimeoutsOfIdleSteps * trial.player.step_timeout *
-                              session.steps_per_second() / std::chrono::seconds(1);
-  for (uint64_t count = 1; count <= idle_steps; ++count)
-    play.records.push_back({.step = trial.steps.last + count, .readings = later.next()});
-
-  Contender patched{start.patched};
-  const Ending ending = play_out(session, occasion.patch_player, patched, play, nullptr, [&] {
-    if (trial.progress) trial.progress(trial.steps.last, trial.steps);
-  });
-  if (!ending.is_busy || ending.step > trial.steps.last) return;
-  report.doubt = {Doubt::Kind::kEndlessWork, fmt::format("the patch {}.", ending.how),
-                  "An endless loop fixes nothing. If that work does end, allow it longer with "
+  const bool is_busy =
+      !std::ranges::includes(report.original.busy_threads, report.patched->busy_threads);
+  std::optional<std::string> how;
+  try {
+    if (is_busy) how = endless_work(occasion, start);
+    if (!how && start.decodes_inputs() && report.patched->last_ask_for_input <= failure)
+      how = endless_wait(occasion, start, *failure);
+  } catch (const Stopped&) {
+    return;  // These are for a proof's other plays to judge.
+  } catch (const Unrecorded&) {
+    return;
+  }
+  if (!how) return;
+  report.doubt = {Doubt::Kind::kEndlessWork, fmt::format("the patch {}.", *how),
+                  "An endless loop fixes nothing. If that one does end, allow it longer with "
                   "--step-timeout."};
 }
 

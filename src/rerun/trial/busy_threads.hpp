@@ -27,7 +27,8 @@ class BusyThreads {
 };
 
 // If the patch passes where the original fails, but has left a thread at work that the original had
-// not, it plays on with no inputs. The report gets a doubt unless that work ends in time.
+// not, or has asked for no input since, it plays on with no inputs. The report gets a doubt unless
+// that work ends in time, and it asks again.
 void doubt_endless_work(const Occasion& occasion, const PatchedStart& start, Report& report);
 
 }  // namespace tickrec::rerun

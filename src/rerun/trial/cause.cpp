@@ -22,20 +22,37 @@ Trial quietly(Trial trial, StepRange steps) {
   return trial;
 }
 
-}  // namespace
-
-std::optional<bool> passes_from(Recording& recording, const Trial& trial, Step start, Step failure,
-                                StageTimes& stage_times) {
+// Nothing if that play tells nothing of the failure.
+std::optional<Report> take_over_at(Recording& recording, const Trial& trial, Step start,
+                                   Step failure, StageTimes& stage_times) {
   if (start == Step(0) || start >= failure) return std::nullopt;
   const StepRange steps{start, std::min(trial.steps.last, failure + kStepsPutOff)};
   Trial late = quietly(trial, steps);
   late.player.afresh = true;  // It has passed with its past already. This only tests its luck.
   late.may_play_from_step_0 = false;
-  const Report report = run_patch(recording, late, stage_times).report;
+  Report report = run_patch(recording, late, stage_times).report;
   if (!report.patched || report.is_void() || report.cut_short ||
       report.original.first_failure() != failure)
     return std::nullopt;
-  return !report.patched->first_failure();
+  return report;
+}
+
+std::optional<bool> passes_from(Recording& recording, const Trial& trial, Step start, Step failure,
+                                StageTimes& stage_times) {
+  const std::optional<Report> report = take_over_at(recording, trial, start, failure, stage_times);
+  return report ? std::optional(!report->patched->first_failure()) : std::nullopt;
+}
+
+}  // namespace
+
+Mending mending_from(Recording& recording, const Trial& trial, Step start, Step failure,
+                     StageTimes& stage_times) {
+  const std::optional<Report> report = take_over_at(recording, trial, start, failure, stage_times);
+  if (!report) return Mending::kUnknown;
+  if (report->patched->first_failure()) return Mending::kNone;
+  if (report->first_departure() == failure) return Mending::kDirect;
+  return acts_on_the_cause(recording, trial, *report, failure, stage_times) ? Mending::kOfTheCause
+                                                                            : Mending::kMaybeLuck;
 }
 
 bool first_changes_the_failure(Recording& recording, const Trial& trial, const Report& report,

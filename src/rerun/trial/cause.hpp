@@ -7,9 +7,16 @@
 // where the original first fails, in step `failure`.
 namespace tickrec::rerun {
 
-// Whether the patch passes the failure if it takes over at `start`. Nothing if that cannot be told.
-std::optional<bool> passes_from(Recording& recording, const Trial& trial, Step start, Step failure,
-                                StageTimes& stage_times);
+enum class Mending : uint8_t {
+  kUnknown,
+  kNone,
+  kMaybeLuck,
+  kOfTheCause,  // As acts_on_the_cause() has it.
+  kDirect,      // It changes nothing before that step.
+};
+// How the patch gets past a later failure if it takes over at `start`, after the one before.
+Mending mending_from(Recording& recording, const Trial& trial, Step start, Step failure,
+                     StageTimes& stage_times);
 
 // Whether the patch agrees with the original up to that step, and differs in it.
 bool first_changes_the_failure(Recording& recording, const Trial& trial, const Report& report,

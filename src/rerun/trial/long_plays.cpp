@@ -1,7 +1,9 @@
 // The plays in which the window's inputs come round again and again.
 #include <ranges>
 
+#include "game/server/config.hpp"
 #include "rerun/trial/plays.hpp"
+#include "rerun/trial/server_inputs.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -229,7 +231,23 @@ PlayResult Plays::try_repeating_the_trigger(Contenders& lane, size_t number) con
     result = try_long_play(lane, number, {.repeated_kinds = trigger_kinds_});
   if (!result.ending.is_failure() && !doubtful_kinds_.empty())
     result = try_repeating_the_doubtful(lane, number);
-  return result.ending.is_failure() ? result : PlayResult();
+  return result.ending.is_failure() ? result : try_repeating_the_packets(lane, number);
+}
+
+// A server drops a client that falls silent, and then ignores its inputs. So here the packets come
+// round again too. They may be garbage by then, so a failure counts only if the inputs bring it.
+PlayResult Plays::try_repeating_the_packets(Contenders& lane, size_t number) const {
+  if (!server_wire::Config::is_a_servers(session_.config())) return {};
+  Play play = long_play(number);
+  auto records = with_packets_repeated(window_.records.size(), std::move(play.records));
+  if (!records) return {};
+  play.records = *std::move(records);
+  PlayResult result = try_patch(lane, play, Excuse::kStopInThatStep);
+  if (!result.ending.is_failure()) return {};
+  for (StepRecord& record : play.records | std::views::drop(window_.records.size()))
+    record.actions.clear();
+  const Ending idle = run(lane.patched, play);
+  return idle.kind == kFinished || idle.step > result.ending.step ? result : PlayResult();
 }
 
 // Such an action may be one of two ways to the bug, or a leave that only moved the dice. So the

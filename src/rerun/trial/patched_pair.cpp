@@ -137,6 +137,9 @@ class PatchedPair {
       }
       if (original_.stop && original_.stop->kind == Stop::Kind::kDiverged) return;
       require_time_for_slow_step(step);
+      if (!report_.first_difference && patched_.has_taken_undecoded_in(step) &&
+          !original_.has_taken_undecoded_in(step))
+        doubt_other_inputs(step);
       if (!original_.replay && !patched_.replay) return;
       look_at(step);
       if (step < trial_.steps.last && has_played_enough(step)) {
@@ -291,13 +294,13 @@ class PatchedPair {
     }
     if (const auto result = report_.first_difference ? std::nullopt : other_result_of_check())
       report_.first_difference = {step, {*result}};
-    if (!report_.first_difference && step > start_.patched.step) doubt_other_inputs(step);
+    if (!report_.first_difference && step > start_.patched.step &&
+        original_.replay->answer().decoded_inputs() != patched_.replay->answer().decoded_inputs())
+      doubt_other_inputs(step);
   }
 
   // Rule 36: the patch goes on to take the live room's inputs, and not those that it has decoded.
   void doubt_other_inputs(Step step) {
-    if (original_.replay->answer().decoded_inputs() == patched_.replay->answer().decoded_inputs())
-      return;
     report_.doubt = {
         Doubt::Kind::kDecoder,
         fmt::format("in step {} the patch gives other bytes to tickrec_put_input(), "

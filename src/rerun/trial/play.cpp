@@ -59,10 +59,7 @@ Ending play_steps(Replay& replay, const Contender& build, const Play& play, Chec
       if (ending.step.number() % kStepsBetweenReports == 0) keep_going();
       busy.note(replay);
       if (const std::optional<Stop> hang = busy.overdue(replay.player().options().step_timeout))
-        return {.kind = kStopped,
-                .step = hang->step,
-                .how = fmt::format("{} {}", hang->how, play.where),
-                .is_busy = true};
+        return {kStopped, hang->step, fmt::format("{} {}", hang->how, play.where)};
       if (ending.step == replay.steps().first) run_counters_out(replay, play);
       if (build.watch && ending.step >= play.first_checked) build.watch(replay.world());
       if (check == nullptr) {

@@ -41,7 +41,6 @@ struct Ending {
   uint64_t steps_passed = 0;  // After its first. If it has a check, those in which that applied.
   std::string import;         // If it is cut short for calling that.
   std::optional<ServerExit> exit;  // If it has finished so.
-  bool is_busy = false;            // If it has stopped so: see busy_threads.hpp.
   std::optional<StateHash> hash;   // If it has finished, and was watched.
 
   bool is_failure() const { return kind >= Kind::kStopped; }

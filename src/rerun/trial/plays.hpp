@@ -141,6 +141,7 @@ class Plays {
   bool fails_if_repeated(Contender& build, const Action& action, Ending::Kind how,
                          uint64_t steps_later) const;
   PlayResult try_repeating_the_trigger(Contenders& lane, size_t number) const;
+  PlayResult try_repeating_the_packets(Contenders& lane, size_t number) const;
   PlayResult try_repeating_the_doubtful(Contenders& lane, size_t number) const;
 
   const format::SessionInfo session_;

@@ -20,6 +20,7 @@ struct Attempt : PatchRun {
   bool patch_failed = false;  // On the recorded inputs or on others.
   bool fails_from_step_0 = false;
   std::optional<FailedPlay> failed_play;
+  bool is_direct = false;  // It first differs in the step of the original's first failure.
   bool lacks_decoded_inputs = false;  // Then no earlier start can help.
 
   Verdict verdict() const { return report.proof.value().verdict; }
@@ -226,49 +227,61 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, PatchRun run,
   report.proof->plays_passed = passed;
   report.proof->plays_cut_short = plays.cut_short + plays.cut_short_after;
   return {std::move(run), plays.failure.has_value(), plays.passes_from_step_0 == false,
-          plays.failure};
+          plays.failure, is_direct};
 }
 
-// `proved` is a proof of the original's first failure. If the marked one came after all that its
-// plays have varied, that may be another bug, and needs plays of its own.
+// `proved` is a proof of the original's first failure. The marked one may be of another bug, which
+// the patch has only missed since it moved the dice. If it came after all that the plays have
+// varied, it needs plays of its own too.
 void prove_marked_failure(Recording& recording, const Trial& trial, Attempt& proved,
                           StageTimes& stage_times) {
   Report& report = proved.report;
   const std::optional<CheckResult>& check = report.original.check;
   if (!check || check->failures < 2) return;
-  const Step varied = last_step_of_other_plays(recording, *check->first_failure);
-  if (report.steps.last <= varied) return;
   Trial played = trial;
   played.steps = report.steps;
   const std::vector<StepRange> failures = failures_of_original(recording, played, stage_times);
   const size_t place = failures.empty() ? 0 : marked_failure(recording, failures);
-  if (place == 0 || failures[place].first <= varied) return;
+  if (place == 0) return;
 
   const Step marked = failures[place].first;
-  const bool is_mended_alone =
-      passes_from(recording, trial, failures[place - 1].last + 1, marked, stage_times) == true;
+  const size_t nearby = std::ranges::count_if(failures, [&](StepRange one) {
+    return last_step_of_other_plays(recording, one.first) >= marked;
+  });
+  const bool is_common = nearby >= kFailuresThatExcludeLuck;
+  const bool was_varied = marked <= last_step_of_other_plays(recording, *check->first_failure);
+  if (was_varied && is_common) return;
+  const Mending mending =
+      mending_from(recording, trial, failures[place - 1].last + 1, marked, stage_times);
+  const Proof may_be_another_bug = may_have_steered(
+      report, fmt::format("It mends the failure of step {}, but the marked one of step {} may be "
+                          "another bug.",
+                          *check->first_failure, marked));
+  // One old cause may show many times. But a patch that acts in the failing step would do so again.
+  const bool may_be_luck = !is_common && (mending == Mending::kMaybeLuck ||
+                                          (mending == Mending::kNone && proved.is_direct));
+  if (was_varied) {
+    if (may_be_luck) report.proof = may_be_another_bug;
+    return;
+  }
+
+  const bool is_mended_alone = mending == Mending::kDirect;
   const OtherPlays plays =
       play_in_other_ways(recording, trial, proved, marked,
                          is_mended_alone ? Search::kForFailures : Search::kForEscapesNearby, {});
   stage_times.end("other_plays");
-  const size_t nearby = std::ranges::count_if(failures, [&](StepRange one) {
-    return last_step_of_other_plays(recording, one.first) >= marked;
-  });
   const size_t passed = report.proof->plays_passed + plays.count + plays.count_after;
   const size_t cut_short = report.proof->plays_cut_short + plays.cut_short + plays.cut_short_after;
   if (plays.failure) {
     report.proof = fails_otherwise(report, plays.failure->ending);
   } else if (!plays.are_enough()) {
     report.proof = has_too_few_plays(plays);
-  } else if (is_mended_alone || plays.exclude_luck() || nearby >= kFailuresThatExcludeLuck) {
+  } else if (is_mended_alone || is_common || (plays.exclude_luck() && !may_be_luck)) {
     report.proof = {kProved, fmt::format("the recorded failures of steps {} and {} are gone, and "
                                          "the patch passed {} other plays.",
                                          *check->first_failure, marked, passed)};
   } else {
-    report.proof = may_have_steered(
-        report, fmt::format("It mends the failure of step {}, but the marked one of step {} may be "
-                            "another bug.",
-                            *check->first_failure, marked));
+    report.proof = may_be_another_bug;
   }
   report.proof->plays_passed = passed;
   report.proof->plays_cut_short = cut_short;

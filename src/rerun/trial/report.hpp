@@ -27,6 +27,7 @@ struct Side {
   std::optional<Stop> stop;
   std::optional<CheckResult> check;
   std::set<uint32_t> busy_threads;  // After the last step that it finished.
+  std::optional<Step> last_ask_for_input;
 
   // The first step in which it failed its check or stopped.
   std::optional<Step> first_failure() const;

@@ -22,6 +22,7 @@ void Runner::advance() {
     replay->advance();
     note_busy_threads();
     exit = replay->exit();
+    if (replay->answer().has_asked_for_input()) last_ask_for_input = replay->step();
     if (trial.progress) trial.progress(replay->step(), trial.steps);
   } catch (const Stopped& stopped) {
     stop = stopped.stop();
@@ -34,7 +35,13 @@ void Runner::look() {
 }
 
 Side Runner::side() const {
-  return {stop, check ? std::optional(check->result()) : std::nullopt, busy_threads};
+  return {stop, check ? std::optional(check->result()) : std::nullopt, busy_threads,
+          last_ask_for_input};
+}
+
+bool Runner::has_taken_undecoded_in(Step step) const {
+  return replay ? replay->answer().has_taken_undecoded()
+                : stop && stop->step == step && stop->has_taken_undecoded;
 }
 
 void advance_original(Runner& original, Recording& recording) {

@@ -13,6 +13,8 @@ struct Runner {
   // Shows this step to the check, unless that starts later.
   void look();
   Side side() const;
+  // Whether it has taken an input in that step, its latest, which it had not decoded itself.
+  bool has_taken_undecoded_in(Step step) const;
 
   const Trial& trial;
   std::optional<Check> check;
@@ -20,6 +22,7 @@ struct Runner {
   std::optional<Stop> stop;
   std::optional<ServerExit> exit;
   std::set<uint32_t> busy_threads;
+  std::optional<Step> last_ask_for_input;
 };
 
 // As Runner::advance(), for the recorded build. If it stops where the live room did not, it has

@@ -86,6 +86,25 @@ std::deque<StepRecord> with_packets_as_actions(std::deque<StepRecord> records) {
   return records;
 }
 
+std::optional<std::deque<StepRecord>> with_packets_repeated(size_t recorded,
+                                                            std::deque<StepRecord> records) {
+  bool has_repeated = false;
+  for (size_t index = recorded; recorded > 1 && index < records.size(); ++index) {
+    Bytes packets;
+    for (const Reading& reading : unpack_readings(records[index + 1 - recorded].readings)) {
+      if (!is_about(reading, kPacketsSubject)) continue;
+      for (const Action& action : unpack_actions(reading.answer)) {
+        if (action.kind == TICKREC_ACTION_INPUT) append_action(packets, action);
+      }
+    }
+    if (packets.empty()) continue;
+    has_repeated = true;
+    append_reading(records[index].readings,
+                   {ReadingKind::kFact, kPacketsSubject, kInputFact, 0, 0, packets});
+  }
+  return has_repeated ? std::optional(std::move(records)) : std::nullopt;
+}
+
 std::optional<std::deque<StepRecord>> without_packets_from(Step step,
                                                            std::deque<StepRecord> records) {
   bool had_packet = false;

@@ -22,6 +22,11 @@ std::deque<StepRecord> with_packets_as_actions(std::deque<StepRecord> records);
 std::optional<std::deque<StepRecord>> without_packets_from(Step step,
                                                            std::deque<StepRecord> records);
 
+// Of the same: the packets of the first so many steps come round again in all later ones. Nothing
+// if there are none.
+std::optional<std::deque<StepRecord>> with_packets_repeated(size_t recorded,
+                                                            std::deque<StepRecord> records);
+
 // Whether that step has a signal that asks a server to end. The record is not in the varied form.
 bool asks_to_end(const StepRecord& record);
 

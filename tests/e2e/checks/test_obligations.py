@@ -117,8 +117,7 @@ def test_a_fix_of_a_crash_can_finish_a_step_that_goes_on_to_read(shop, read):
                        [(50, INPUT, 1, "hit")], crashes=True) == ["proved", "crashed"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-@pytest.mark.parametrize("rocket", [400])
+@pytest.mark.parametrize("rocket", [400, 2900])
 def test_nor_is_one_that_moves_the_dice_past_a_rare_marked_failure(shop, rocket):
     game = world("int harm = 0, dice = 0;", f"""
         harm = 0;

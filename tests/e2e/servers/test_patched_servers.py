@@ -82,14 +82,12 @@ def test_an_endless_loop_fixes_no_crash_but_long_work_may(desk):
     desk.tickrec("batch", file, "--build", with_looks("50000000"), "--quick")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_nor_does_an_endless_wait(desk, crash):
     patch = build(desk, edited(CRASHING, "++*partner;", "while (!partner) usleep(1000);"))
     assert desk.json("prove", crash, "--build", patch, code=INCONCLUSIVE)["doubt"] == "endless_work"
     desk.tickrec("batch", crash, "--build", patch, "--quick", code=CANNOT_BE_TESTED)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_a_failing_steps_input_that_the_patch_did_not_decode_proves_nothing(desk):
     game = edited(SERVER, "position += move;", "if (move == 200) abort();")
     file = desk.record(build(desk, game), code=None).file
@@ -123,7 +121,6 @@ int main(int count, char** words) {
 }"""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_a_long_play_keeps_clients_from_timing_out(desk):
     file = desk.record(build(desk, TIMING_OUT), code=None).file
     larger, fix = (desk.json("prove", file, "--build", build(desk, edited(TIMING_OUT, *edit)),

@@ -1,0 +1,11 @@
+#pragma once
+
+namespace tickrec::game {
+
+// What a server in a re-run has done with tickrec_take_input().
+struct InputUse {
+  bool has_asked = false;
+  bool has_taken_undecoded = false;  // One of the live room's that it had not put itself.
+};
+
+}  // namespace tickrec::game
