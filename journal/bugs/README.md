@@ -4,6 +4,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Lost data
 
+- [Marks that are restored into a full cluster stayed on one disk](undone-marks-stay-on-one-disk.md)
+- [A bin that no longer fitted kept rooms from being recorded](lowered-budget-stops-recording.md)
 - [Losses and holes that no server can know of](what-no-server-can-know.md): **open**
 - [A mark that lost every copy while no gateway ran was not listed as lost](unenrolled-mark-vanishes.md)
 - [An undo by state left marks in the bin, and exited 0](undo-by-state-misses-marks.md)
@@ -249,6 +251,13 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
+- [A server's clients timed out in every long play](timeout-idles-long-plays.md): **partly fixed**
+- [A rare marked failure was proved by a patch to another bug](rare-marked-bug-proved.md): **partly fixed**
+- [A server's decoder was not compared in the failing step](new-input-kind-proved.md)
+- [A check reads a derived class's member in place of the base's](hidden-member-misread.md): **open**
+- [A server that waits for ever was "Fixed"](frozen-server-proved.md)
+- [Three regressions of the fixes to verdicts](confirmation-blames-graft.md): **partly fixed**
+- [`bisect` names a commit that only tunes an older bug into play](bisect-blames-tuning.md): **open**
 - [`--full-hash` on workers was of another step](split-full-hash-of-another-step.md)
 - [Many widenings made a long session unreachable](widenings-make-session-unreachable.md)
 - [A verdict rests on readings that the room never took](unrecorded-readings-decide.md): **open**
@@ -322,7 +331,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A change to one of two namesake structs gave a false difference](namesake-struct-differs.md)
 - [A misspelt name passed a check](misspelt-name-passes.md)
 - [Changed state on a server's stack was "Equivalent"](main-loop-patch-equivalent.md)
-- [An extra roll of the dice was proved](lucky-roll-proved.md)
+- [An extra roll of the dice was proved](lucky-roll-proved.md): **partly fixed**
 - [Lua entities with other first values were "Equivalent"](lua-start-state-equivalent.md)
 - [Renaming a Lua function hid a real change](lua-refactor-hides-change.md)
 - [An edited Lua callback got a false difference](lua-edited-callback-differs.md)
@@ -353,7 +362,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A crash in a step that read over 512 MiB re-ran as identical](crash-in-gap-is-identical.md)
 - [A confirmed list lacks an edited mark](confirmed-list-lacks-edit.md)
 - [A set was searched in another order](comparator-by-pointer-grafted.md)
-- [A check saw half a frame](check-sees-half-a-frame.md)
+- [A check saw half a frame](check-sees-half-a-frame.md): **partly fixed**
 - [`blame` named an innocent line on a crash's mark](blame-skips-crash-step.md)
 - [`blame` named a struct's declaration](blame-names-declaration.md)
 - [`blame` lost the line that read a value](blame-loses-reading-line.md)
@@ -621,6 +630,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Hangs and crashes
 
+- [A drain waited for ever for released marks](drain-waits-for-the-bin.md): **partly fixed**
 - [Gateways wait for a replaced disk that had an unsaved press](replaced-disk-is-waited-for.md): **open**
 - [A press of an old step waited for recorders that would never answer](old-press-waits-too-long.md)
 - [A press of an old step never got its answer if its holders were cut off](old-press-fetches-for-ever.md)

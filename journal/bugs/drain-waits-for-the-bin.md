@@ -1,5 +1,5 @@
 # A drain waited for ever for released marks
-Kind: hang. State: fixed.
+Kind: hang. State: partly fixed.
 
 **Found by** a model tester.
 
@@ -12,3 +12,5 @@ Kind: hang. State: fixed.
 **Cost.** A drain can end with a released mark on fewer copies than would just have fitted.
 
 **Test.** `FullBins.DoNotHoldUpADrain`, whose marks now have such a hold.
+
+The case passed while repair thinned bins to one copy. It fails again since [that was stopped](undone-marks-stay-on-one-disk.md).
