@@ -42,13 +42,19 @@ static int handle(int number, int flags) {
   sigfillset(&action.sa_mask); /* Or the order of two handlers would be left open. */
   return sigaction(number, &action, NULL);
 }
-static int is_pending(int number) { sigset_t set; sigpending(&set); return sigismember(&set, number); }
-static int drop(int slot) { int result = fd[slot] < 0 ? 0 : close(fd[slot]); fd[slot] = -1; return result; }
+static int is_pending(int number) {
+  sigset_t set;
+  return sigpending(&set), sigismember(&set, number);
+}
+static int drop(int slot) {
+  const int result = fd[slot] < 0 ? 0 : close(fd[slot]);
+  return fd[slot] = -1, result;
+}
 static int polled(int descriptor, short events) {
   struct pollfd entry = {descriptor, events};
   return poll(&entry, 1, 0) < 0 ? -1 : entry.revents;
 }
-static int unread(int descriptor) { int count; return ioctl(descriptor, FIONREAD, &count) ?: count; }
+static int unread(int from) { int count; return ioctl(from, FIONREAD, &count) ?: count; }
 static int watch(int how, int slot, unsigned events) {
   struct epoll_event event = {events, {.u32 = slot}};
   return epoll_ctl(watcher, how, fd[slot], &event);
@@ -60,7 +66,10 @@ static long ready(void) {
     all |= (long)(events[count].events & 0x1f) << 8 * events[count].data.u32;
   return all;
 }
-static void join(void* (*run)(void*)) { pthread_t id; pthread_create(&id, 0, run, 0); pthread_join(id, 0); }
+static void join(void* (*run)(void*)) {
+  pthread_t thread;
+  pthread_create(&thread, 0, run, 0), pthread_join(thread, 0);
+}
 """
 SET_UP = ("  watcher = epoll_create1(0); sem_init(&seats, 0, 1); signal(SIGPIPE, SIG_IGN);\n"
           "  handle(SIGUSR1, 0); handle(SIGUSR2, 0); handle(SIGRTMIN, 0);\n")
@@ -100,7 +109,7 @@ def call_on_signal(dice):
     number = dice.choice(["SIGUSR1", "SIGUSR2", "SIGRTMIN"])
     return dice.choice([
         f"raise({number})", f"kill(getpid(), {number})", f"is_pending({number})",
-        f"sigprocmask({dice.choice(['SIG_BLOCK', 'SIG_UNBLOCK', 'SIG_SETMASK'])}, only({number}), 0)",
+        f"sigprocmask(SIG_{dice.choice(['BLOCK', 'UNBLOCK', 'SETMASK'])}, only({number}), 0)",
         f"handle({number}, {flags(dice, 'SA_RESTART', 'SA_NODEFER')})",
         f"signal({number}, SIG_IGN) == SIG_IGN",
         f"sigtimedwait(only({number}), 0, &(struct timespec){{0}})"])
@@ -110,7 +119,8 @@ def call_on_lock(dice):
     return dice.choice([
         f"pthread_mutex_trylock(locks + {dice.randrange(3)})",
         f"pthread_mutex_unlock(locks + {dice.randrange(1, 3)})", "sem_trywait(&seats)",
-        "sem_post(&seats)", "pthread_rwlock_tryrdlock(&shared)", "pthread_rwlock_trywrlock(&shared)"])
+        "sem_post(&seats)", "pthread_rwlock_tryrdlock(&shared)",
+        "pthread_rwlock_trywrlock(&shared)"])
 
 
 def said(dice, count, kinds):
@@ -122,7 +132,8 @@ def builds(dice):
     kinds = [opening, call_on_lock, *[call_on_descriptor] * 8]
     threads, body = "", SET_UP + said(dice, 3, [opening])
     for number in range(3):
-        threads += f"static void* run{number}(void* none) {{\n{said(dice, 8, kinds)}  return 0;\n}}\n"
+        calls = said(dice, 8, kinds)
+        threads += f"static void* run{number}(void* none) {{\n{calls}  return 0;\n}}\n"
         body += said(dice, 25, kinds + [call_on_signal] * 3) + f"  join(run{number});\n"
     script = (f"tickrec-cc --server {dice.choice(COMPILERS)} {dice.choice(['-O0', '-O2'])} -w "
               "server.c -o server\n")
