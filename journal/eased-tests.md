@@ -68,3 +68,5 @@ The same model read these beside the old ones.
 | `test_long_plays_renew_the_stamps…` | It names the reason, and also proves the true fix | Stricter |
 | `test_a_session_that_came_and_went…` | It wants a period that has the session, for a count of steps | Fair: nothing is left to count. It also wants no such period before the fault |
 | `test_a_mark_with_no_start_is_rebased` | A tuned loop is rebased, and a new call there is refused | As strict |
+| `tests/generated/servers/compare.py` | It does not compare the order in which modules end | **Eased.** `--strict` does, in [an expected failure](bugs/modules-end-in-another-order.md) |
+| `test_a_patch_that_stops_for_a_call_that_only_the_sandbox_refuses…` | `getpgrp` for `getppid` | Fair: rooms record `getppid` |

@@ -33,7 +33,7 @@ def lines_of(done, modules):
             for line in (sorted(lines) if is_ending and modules else lines)]
 
 
-def compare(kind, seed, folder):
+def compare(kind, seed, folder, is_strict):
     """Gives the outcome, and what shows it."""
     for files, script, modules in KINDS[kind].builds(random.Random(seed)):
         for name, text in files.items():
@@ -47,7 +47,7 @@ def compare(kind, seed, folder):
         named = " ".join(f"--module {module}" for module in modules)
         recorded = shell(f"rm -rf kept; tickrec record --folder kept {named} -- ./server\n"
                          "tickrec rerun kept/*.tickrec --from 0 >&2", folder)
-        lines = lines_of(plain, modules), lines_of(recorded, modules)
+        lines = [lines_of(done, modules and not is_strict) for done in (plain, recorded)]
         if recorded.returncode != 0 or lines[0] != lines[1]:
             lines = difflib.unified_diff(*lines, "plain", "recorded", n=0, lineterm="")
             return "differs", "\n".join(list(lines)[:8]) + "\n" + recorded.stderr[-600:]
@@ -56,7 +56,7 @@ def compare(kind, seed, folder):
 
 def try_seed(options, seed):
     with tempfile.TemporaryDirectory() as folder:
-        outcome, detail = compare(options.kind, seed, Path(folder))
+        outcome, detail = compare(options.kind, seed, Path(folder), options.strict)
         if outcome in ("differs", "broken"):
             print(f"Seed {seed}: {outcome}\n{detail}", flush=True)
             if options.keep:
@@ -71,6 +71,7 @@ def main():
     parser.add_argument("count", type=int)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--keep", type=Path, help="a folder for the servers that fail")
+    parser.add_argument("--strict", action="store_true", help="also compare how modules end")
     options = parser.parse_args()
     with ThreadPoolExecutor(options.jobs) as pool:
         counts = Counter(pool.map(lambda seed: try_seed(options, seed),
