@@ -3,7 +3,7 @@ import pytest
 
 from commits import (BUGS, SOURCES, bugs_after, export_bugs, import_bugs, nightly, renames_after,
                      without_fixes)
-from harness import CANNOT_BE_TESTED, CHECK_FAILED, COULD_NOT_RUN, INCONCLUSIVE, REFUSED
+from harness import CANNOT_BE_TESTED, CHECK_FAILED, COULD_NOT_RUN, INCONCLUSIVE, REFUSED, wait_until
 from workshop import Workshop, edited, world
 
 NIGHTS = (3, 12, 15, 16, 18, 22, 30)  # bench/suite/run has one after every commit.
@@ -136,3 +136,21 @@ def test_a_name_that_is_used_again_is_followed_only_as_far_as_the_build_has_come
         report = shop.json("rebase", file, "--build", later, "--renames", renames, "-o", new)
         assert (report["evidence"], report["carried_over"]) == ("same_play", [])
         assert outcomes(shop.json("batch", new, "--build", later)) == {f"{file.stem}.lua": "passed"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_check_that_is_made_stricter_after_a_rebase_is_run(cluster, shop, tmp_path):
+    def game(field, damage):
+        return shop.build(world(f"{field} int damage = 5;", f"if (n >= 80) damage = {damage};"))
+    check, file = tmp_path / "damage.lua", shop.play(game("", 0), 100, lead=50)
+    cluster.wait_for_ledger()
+    cluster.tickrec("import", file)
+    mark = wait_until(lambda: cluster.json("marks")["marks"], "it is listed")[0]["id"]
+    check.write_text("function check(world) expect(world.damage > 0) end")
+    cluster.tickrec("edit", mark, "--status=fixed", "--check", check)
+    cluster.tickrec("rebase", mark, "--build", game("int wind = 0;", 0))
+    wait_until(lambda: cluster.json("marks", "--status=fixed")["total"] == 2, "both are listed")
+    check.write_text("function check(world) expect(world.damage >= 5) end")
+    cluster.tickrec("edit", mark, "--check", check)
+    half_fix = game("int wind = 0;", 1)
+    assert cluster.tickrec("batch", "--status=fixed", "--build", half_fix, code=None).returncode
