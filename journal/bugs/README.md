@@ -251,6 +251,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
+- [A recorded server's modules and their libraries end in another order](modules-end-in-another-order.md): **open**
+- [A batch passes over a check that was made stricter after a rebase](edited-check-passed-over.md): **open**
 - [A server's clients timed out in every long play](timeout-idles-long-plays.md): **partly fixed**
 - [A rare marked failure was proved by a patch to another bug](rare-marked-bug-proved.md): **partly fixed**
 - [A server's decoder was not compared in the failing step](new-input-kind-proved.md)
@@ -761,7 +763,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A game's own way to leave is still repeated if the failing step has one](own-leave-fails-later.md): **open**
 - [Other padding in an array behind a plain pointer hides a later difference](padding-hides-a-difference.md)
 - [Searches stayed slow after a fleet's faults had ended](searches-slow-after-overload.md): **open**
-- [`status` does not warn of a worker that cannot be called](unreachable-worker-no-warning.md): **open**
+- [`status` does not warn of a worker that cannot be called](unreachable-worker-no-warning.md)
 - [What a client drops is listed nowhere if it never reaches the uplink again](unreached-client-drops-unlisted.md): **open**
 - [No patch could be tried on a game with a global that is aligned to 2 MiB](aligned-global-blocks-patches.md)
 - [Two sound checks are errors](check-refuses-plain-lua.md)
