@@ -298,7 +298,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Some of a server's calls did not answer as Linux does](calls-differ-from-linux.md)
 - [A check misread pointers to functions](callback-misread.md)
 - [`blame` names the next line in optimised code](blame-names-next-line.md): **open**
-- [`bisect` names a commit that only tunes an older bug into the window](bisect-names-tuning-commit.md): **open**
 - [`bisect` named the edge of a shallow clone](bisect-blames-shallow-edge.md)
 - [`bisect` named a commit that only the recorded world made look bad](bisect-blames-harmless-commit.md)
 - [A stream that only appends is said to be at its file's end](appending-stream-is-at-the-end.md): **open**

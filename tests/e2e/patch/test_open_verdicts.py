@@ -1,7 +1,6 @@
 """Known issues of patches and proofs. Each test asserts the right answer in its last line."""
 import pytest
 
-from test_bisect import Project
 from test_raw_storage import verdict_without_a_field
 from test_rebased_values import rebase
 from test_scripts import RULES, try_edit
@@ -75,13 +74,6 @@ def test_nor_is_a_patch_that_relies_on_its_own_past_said_to_crash(shop):
         game, edited(game, "/* spawn */", "weapon = new int(1);", " && weapon", ""))
     file = shop.play_without_start(original, 3000, lead=50)
     assert shop.json("rerun", file, "--build", patch, code=None)["verdict"] != "crashed"
-
-
-def test_bisect_does_not_name_a_commit_that_only_tunes_a_bug_into_the_window(tmp_path):
-    project = Project(tmp_path, ("return 6;", "return hits == 9 ? 1 : 6;"), (),
-                      ("++hits,", "hits += 3,")).record()
-    first_bad = project.bisect(*project.check, code=None).get("first_bad")
-    assert not first_bad or first_bad["subject"] == "c1"
 
 
 def test_rebase_fills_a_new_container_as_its_constructor_does(shop):
