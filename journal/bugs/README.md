@@ -251,6 +251,15 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
+- [A harmless patch to a script with a weak table is inconclusive](weak-table-unsettles-harmless-patch.md): **open**
+- [A new field of a rebased mark lacks what earlier steps would have put in it](rebased-field-has-no-past.md): **open**
+- [A rebase leaves the new elements of a longer array as zeros](rebase-zeroes-new-elements.md): **open**
+- [A rebase does not move the elements of a container that an enum indexes](rebase-shuffles-enum-containers.md): **open**
+- [A rebase gives a script's tuned number to an entry that has moved](rebase-retunes-wrong-entry.md): **open**
+- [A rebase pairs a tuple's members by position](rebase-pairs-by-position.md): **open**
+- [A rebase accepts a build that has mended the marked failure, if an earlier one stays](rebase-loses-marked-failure.md): **open**
+- [A rebase converts a short `new[]` array as one object](rebase-leaves-short-array-small.md): **open**
+- [A rebase accepts a build that has mended a cause from before the window](rebase-keeps-latent-cause.md): **open**
 - [A recorded server's modules and their libraries end in another order](modules-end-in-another-order.md): **open**
 - [A batch passes over a check that was made stricter after a rebase](edited-check-passed-over.md): **open**
 - [A server's clients timed out in every long play](timeout-idles-long-plays.md): **partly fixed**

@@ -1,0 +1,126 @@
+"""Known issues of `rebase`: marks that lose their bug, and values that the build never has."""
+import pytest
+
+from harness import INCONCLUSIVE, OK
+from workshop import LUA_HOST, Workshop, edited, world
+
+known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+
+PAINTED = ("/* paint */", "int paint = 3;")
+# `wind` makes the builds play differently, so only the failure shows that a world will do.
+STUCK, WIND = "wind += 1; stuck = n >= 280;", ("wind += 1", "wind += 2")
+
+
+@pytest.fixture
+def shop(tmp_path):
+    return Workshop(tmp_path)
+
+
+def rebase(shop, mark, build, check, code=OK):
+    """Gives the exit code and the new mark."""
+    file = shop.new_folder() / "moved.tickrec"
+    done = shop.tickrec("rebase", mark, "--build", build, "-o", file, *check, code=code)
+    return done.returncode, file
+
+
+@known_issue
+def test_a_build_that_mends_a_cause_from_before_the_window_is_refused(shop):
+    source = world("int armed = 0, harm = 0; /* paint */",
+                   "if (n == 100) armed = 1; harm = armed && n == 280;")
+    old, fixed = shop.build_all(source, edited(source, *PAINTED, "armed = 1", "armed = 0"))
+    code, _ = rebase(shop, shop.play(old, 300, lead=100), fixed,
+                     shop.check("expect(w.harm == 0)"), code=None)
+    assert code == INCONCLUSIVE
+
+
+@known_issue
+def test_a_build_that_mends_only_the_marked_failure_is_refused(shop):
+    source = world("int harm = 0; /* paint */", "harm = n == 220 || n == 290;")
+    old, fixed = shop.build_all(source, edited(source, *PAINTED, " || n == 290", ""))
+    code, _ = rebase(shop, shop.play(old, 300, lead=100), fixed,
+                     shop.check("expect(w.harm == 0)"), code=None)
+    assert code == INCONCLUSIVE
+
+
+@known_issue
+def test_a_fix_that_needs_a_new_field_passes_on_the_rebased_mark(shop):
+    source = world("std::vector<Foe> foes;", """
+        if (n == 100 || n == 110) {
+          const int health = n == 100 ? 500 : 100;
+          foes.push_back({health /* keep */});
+        }
+        if (n == 280) for (Foe& foe : foes) foe.health = std::min(foe.health + 50, 500);""",
+                   "struct Foe { int health; /* field */ };", ["algorithm", "vector"])
+    later = edited(source, "/* field */", "int most;", "/* keep */", ", health")
+    old, unfixed, fixed = shop.build_all(source, later, edited(later, "50, 500", "50, foe.most"))
+    check = shop.check("for _, foe in each(w.foes) do expect(foe.health ~= 150) end")
+    _, file = rebase(shop, shop.play(old, 300, lead=100), unfixed, check)
+    done = shop.tickrec("batch", file, "--build", fixed, "--quick", code=None)
+    assert done.returncode == OK, done.stdout
+
+
+def seen_after_rebase(shop, old, new, path, check):
+    """A value in the rebased mark, and in the new build's own recording."""
+    _, file = rebase(shop, shop.play(old, 300, lead=100), new, shop.check(check))
+    return [shop.json("inspect", each, path, "--step", 290)["value"]
+            for each in (file, shop.play(new, 300, lead=100))]
+
+
+def seen_in_game(shop, before, members, early, seen, *edits):
+    """`early` runs before the window, and the game works `seen` out within it."""
+    source = world(members + "long seen = -1; int wind = 0; bool stuck = false;",
+                   f"if (n == 10) {{ {early} }} if (n == 250) seen = {seen};" + STUCK, before,
+                   ["tuple", "vector"])
+    old, new = shop.build_all(source, edited(source, *WIND, *edits))
+    return seen_after_rebase(shop, old, new, "seen", "expect(w.stuck == false)")
+
+
+@known_issue
+def test_a_short_array_whose_tail_is_zeros_grows_with_its_type(shop):
+    rebased, own = seen_in_game(
+        shop, "struct Foe { int hp = 0; /* more */ };", "Foe* foes = nullptr; Foe* boss = nullptr;",
+        "foes = new Foe[2]; foes[0].hp = 5; boss = new Foe{48};", "foes[1].hp",
+        "/* more */", "int armour[7] = {};")
+    assert rebased == own
+
+
+@known_issue
+def test_a_vector_moves_with_the_enum_that_indexes_it(shop):
+    rebased, own = seen_in_game(
+        shop, "enum Weapon { kRifle, kBow, kAxe, kWeapons };",
+        "std::vector<int> ammo = std::vector<int>(kWeapons); Weapon held = kRifle;",
+        "ammo[kRifle] = 50, ammo[kBow] = 8, ammo[kAxe] = 1;", "ammo[kBow]",
+        "kRifle, kBow", "kRifle, kPistol, kBow")
+    assert rebased == own
+
+
+@known_issue
+def test_the_new_elements_of_a_longer_array_are_constructed(shop):
+    rebased, own = seen_in_game(
+        shop, "struct Slot { int owner = -1; }; constexpr int kSlots = 4;", "Slot slots[kSlots];",
+        "slots[0].owner = 3;", "slots[kSlots - 1].owner", "kSlots = 4", "kSlots = 8")
+    assert rebased == own
+
+
+@known_issue
+def test_a_tuple_with_a_new_first_member_keeps_its_values(shop):
+    rebased, own = seen_in_game(
+        shop, "", "std::tuple<int, long> score;",
+        "std::get<int>(score) = 5, std::get<long>(score) = 7;", "std::get<int>(score)",
+        "<int, long>", "<bool, int, long>")
+    assert rebased == own
+
+
+@known_issue
+def test_a_scripts_tuned_number_does_not_go_to_an_entry_that_has_moved_up(shop):
+    script = """waves = {4, 4, 7}
+                function on_step(n)
+                  if n == 10 then waves[1], waves[2], waves[3] = waves[2], waves[3] end
+                  if n == 250 then seen = waves[1] end
+                end"""
+    host = edited(LUA_HOST, "lua_State* lua", "int wind = 0; bool stuck = false; lua_State* lua",
+                  'lua_getglobal(lua, "on_step");', STUCK + 'lua_getglobal(lua, "on_step");')
+    old = shop.build(host, script)
+    new = shop.build(edited(host, *WIND), edited(script, "{4,", "{9,"))
+    rebased, own = seen_after_rebase(shop, old, new, "lua.seen", "expect(w.stuck == false)")
+    assert rebased == own
