@@ -721,6 +721,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Other promises
 
+- [A true fix is doubted if its bug failed the check twice](twice-failed-true-fix-doubted.md): **open**
 - [A backup on a full disk could not be pruned](full-backup-cannot-prune.md)
 - [A true fix is `inconclusive` if its bug cannot be moved](steady-inputs-prove-nothing.md): **open**
 - [An export does not wait for a slow recorder](slow-recorder-makes-export-partial.md): **open**

@@ -7,7 +7,7 @@ Kind: wrong answers. State: fixed.
 
 **Cause.** Nothing asked that the patch still takes inputs.
 
-**Fix.** If the patch has not called `tickrec_take_input` since the original's failure, it plays on through `--step-timeout` of empty steps. It is `inconclusive` if it never calls that, though the original does in empty steps.
+**Fix.** If the patch has not called `tickrec_take_input` since the original's failure, it plays on through ten times `--step-timeout` of empty steps. With one, a tester's true fix that paused for 15 s between matches was doubted (fix-that-ends-match-doubted). A longer pause still is, until that option is raised. It is `inconclusive` if it never calls that, though the original does in empty steps.
 
 **What stays.** A server that asks for inputs only when a packet comes is not judged so.
 

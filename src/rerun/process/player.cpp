@@ -202,13 +202,14 @@ Answer Player::receive(std::string_view occasion) {
   }
 }
 
-Answer Player::receive_step(Step step, bool is_known_to_finish) {
+Answer Player::receive_step(Step step, bool was_finished_live) {
+  const bool is_known_to_finish = was_finished_live && !options_.is_patch;
   const os::Duration timeout =
       options_.step_timeout *
       (is_known_to_finish && step != options_.stalled_step ? kTimeoutsForFinishedStep : 1);
   has_taken_undecoded_ = false;
   const auto crashed = [&](const std::string& why, uint64_t trap = 0) {
-    if (trap == 0) throw_if_refused_in(step);
+    if (trap == 0 && was_finished_live) throw_if_refused_in(step);
     return Stopped({Stop::Kind::kCrashed, step, fmt::format("crashed in step {} ({})", step, why),
                     trap, false, has_taken_undecoded_});
   };

@@ -81,8 +81,9 @@ class Player {
   // Throws what the child reports, or GameDidNotStart. `occasion` is like "while loading".
   // Both throw Interrupted for what is not the game's doing.
   Answer receive(std::string_view occasion);
-  // Throws Stopped. A step that this build is known to finish gets much longer than `step_timeout`.
-  Answer receive_step(Step step, bool is_known_to_finish = false);
+  // Throws Stopped. The recorded build gets much longer than `step_timeout` for a step that the
+  // live room finished. In any other step, a patch's crash is not put down to a refused call.
+  Answer receive_step(Step step, bool was_finished_live = false);
 
  private:
   void start(int world_fd);

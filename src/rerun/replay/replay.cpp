@@ -252,8 +252,8 @@ Answer Replay::receive_next_step() {
   run_ahead();
   const bool is_seen = options_.watch && step_ + 1 >= steps_.first && !answer_.withholds_world();
   if (!is_seen && !options_.drawn) player_->nap();
-  return player_->receive_step(step_ + 1, options_.verify && !options_.player.is_patch &&
-                                              next_record().messages.has_value());
+  const bool is_of_live_step = options_.verify || options_.player.is_patch;
+  return player_->receive_step(step_ + 1, is_of_live_step && next_record().messages.has_value());
 }
 
 void Replay::stop_watching() {

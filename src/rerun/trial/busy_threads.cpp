@@ -48,14 +48,16 @@ std::optional<std::string> endless_work(const Occasion& occasion, const PatchedS
   return hang && hang->step <= last ? std::optional(hang->how) : std::nullopt;
 }
 
-// Only of a server that asks for inputs even when no packet comes, as the original shows.
+// Only of a server that asks for inputs even when no packet comes, as the original shows. It may
+// pause between matches.
 std::optional<std::string> endless_wait(const Occasion& occasion, const PatchedStart& start,
                                         Step failure) {
   const os::Duration timeout = occasion.trial.player.step_timeout;
   const auto asks_after = [&](const Snapshot& build, Step step, Step last) {
-    return play_on(occasion, build, last, timeout, [&](const Replay& replay) {
-      return replay.exit() || (replay.step() > step && replay.answer().has_asked_for_input());
-    });
+    return play_on(
+        occasion, build, last, kTimeoutsOfIdleSteps * timeout, [&](const Replay& replay) {
+          return replay.exit() || (replay.step() > step && replay.answer().has_asked_for_input());
+        });
   };
   const Step first = start.original.step;
   if (asks_after(start.patched, failure, occasion.trial.steps.last) ||

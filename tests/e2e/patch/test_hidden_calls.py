@@ -125,6 +125,15 @@ def test_a_patch_that_stops_for_a_call_that_only_the_sandbox_refuses_does_not_cr
     assert report["verdict"] == "inconclusive" and words in report["reason"]
 
 
+def test_one_that_logs_as_it_crashes_where_the_room_did_still_crashes(shop):
+    game = world("int hp = 1;", """
+        if (n == 80) { { tickrec::OutsideWorld outside; close(socket(AF_UNIX, SOCK_DGRAM, 0)); }
+                       hp = 2, abort(); }""", headers=["cstdlib", "sys/socket.h", "unistd.h"])
+    original, patch = shop.build_all(game, edited(game, "hp = 2", "hp = 3"))
+    file = shop.play(original, 100, crashes=True)
+    assert shop.json("rerun", file, "--build", patch, code=None)["verdict"] == "crashed"
+
+
 def test_one_that_has_outlived_that_refusal_does(shop):
     game = world("int hp = 1;", """
         { tickrec::OutsideWorld outside; close(socket(AF_INET, SOCK_DGRAM, 0)); }

@@ -88,6 +88,12 @@ def test_nor_does_an_endless_wait(desk, crash):
     desk.tickrec("batch", crash, "--build", patch, "--quick", code=CANNOT_BE_TESTED)
 
 
+def test_but_a_pause_between_matches_may(desk, crash):
+    pause = "{ static int has_paused; if (!has_paused++) sleep(15); }"
+    desk.tickrec("batch", crash, "--build", build(desk, edited(CRASHING, "++*partner;", pause)),
+                 "--quick")
+
+
 def test_a_failing_steps_input_that_the_patch_did_not_decode_proves_nothing(desk):
     game = edited(SERVER, "position += move;", "if (move == 200) abort();")
     file = desk.record(build(desk, game), code=None).file
