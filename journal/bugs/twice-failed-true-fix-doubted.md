@@ -3,7 +3,7 @@ Kind: other promises. State: open.
 
 **Found by** a model tester (twice-failed-true-fix-doubted), in one of six sessions.
 
-**How it showed.** One bug failed the check in steps 435 and 853, and the second was marked. A true fix was `inconclusive`: "the marked one may be another bug". It was proved before [another failure stopped standing in](nearby-bug-stands-in.md).
+**How it showed.** One bug failed the check in steps 435 and 853, and the second was marked. A true fix was `inconclusive`: "the marked one may be another bug". It was proved before [another failure stopped standing in](rare-marked-bug-proved.md).
 
 **Cause.** By reading, `mending_from` suspects luck if the patch first differs at a harmless instance of the bug.
 
