@@ -9,4 +9,6 @@ Kind: verdict. State: fixed.
 
 **Fix.** A function of the runtime's is a library's, and the player's program is given to the unwinder.
 
+**Cost.** The unwinder reads one more program. That was not timed.
+
 **Test.** `test_blame_names_the_line_that_read_a_value` in `tests/e2e/servers/test_threads.py`.

@@ -9,4 +9,6 @@ Kind: verdict. State: fixed.
 
 **Fix.** An artificial method, other than a lambda, counts as a library's.
 
+**Cost.** None that is known.
+
 **Test.** `test_blame_names_an_assignment_and_not_its_struct` in `tests/e2e/replay/test_whole_searches.py`.

@@ -11,4 +11,6 @@ Kind: verdict. State: fixed.
 plain pointers hold.
 The first try no longer showed where a pointer was aimed.
 
+**Cost.** `diff` and `history` visit more objects. That was not timed.
+
 **Test.** `test_an_object_with_two_pointers_is_compared` in `tests/e2e/replay/test_diff.py`.

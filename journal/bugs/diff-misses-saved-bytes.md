@@ -9,4 +9,6 @@ Kind: verdict. State: fixed.
 
 **Fix.** It lists such bytes, eight to a line. Pointers within them are not followed.
 
+**Cost.** A `diff` of such a world is longer.
+
 **Test.** `test_diff_lists_bytes_of_no_type` and `test_an_engines_saved_bytes_are_listed_and_not_logged_as_new` in `tests/e2e/replay/test_whole_searches.py`.

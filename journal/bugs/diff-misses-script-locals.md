@@ -9,4 +9,6 @@ Kind: verdict. State: fixed.
 
 **Fix.** It also follows upvalues, coroutines' locals, metatables and the registry.
 
+**Cost.** `diff` visits more of a script. That was not timed.
+
 **Test.** `test_a_scripts_locals_are_compared` in `tests/e2e/replay/test_diff.py`.

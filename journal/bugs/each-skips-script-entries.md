@@ -12,4 +12,6 @@ The first try also gave the `n` of `{10, 20, n = 2}`, which failed a right check
 Now those are left out, as in 0.2.0. Only a named table in a list of tables is an error, since it may be an entry.
 The third also left out the named entries of a table that has no element 1 (each-skips-named-entries). Those are given again.
 
+**Cost.** A check that gave `each` a list of tables with a named table in it now gets an error.
+
 **Test.** `test_each_meets_every_entry_of_a_table_once` in `tests/e2e/checks/test_silent_passes.py`.

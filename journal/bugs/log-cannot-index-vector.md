@@ -9,4 +9,6 @@ Kind: promise. State: fixed.
 
 **Fix.** tickrec's commands register them.
 
+**Cost.** None that is known.
+
 **Test.** `test_log_reads_containers_and_references` in `tests/e2e/replay/test_whole_searches.py`.

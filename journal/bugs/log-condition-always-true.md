@@ -9,4 +9,6 @@ Kind: verdict. State: fixed.
 
 **Fix.** A reference is followed, and a struct is an error.
 
+**Cost.** A condition that is a struct is now an error.
+
 **Test.** `test_log_reads_containers_and_references` in `tests/e2e/replay/test_whole_searches.py`.

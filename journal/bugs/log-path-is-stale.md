@@ -9,4 +9,6 @@ Kind: verdict. State: fixed.
 
 **Fix.** `log` refuses a path there, and `tickrec print` says that the value is the saved one.
 
+**Cost.** `log` takes no path into the saved bytes of an engine.
+
 **Test.** `test_an_engines_saved_bytes_are_listed_and_not_logged_as_new` in `tests/e2e/replay/test_whole_searches.py`.

@@ -9,4 +9,6 @@ Kind: verdict. State: fixed.
 
 **Fix.** At the last step, `is_same_call` must show that both versions wait at one place. Otherwise that is a doubt.
 
+**Cost.** A harmless patch can be `inconclusive` if the place where a coroutine waits cannot be matched.
+
 **Test.** `test_a_scripts_other_state_is_not_equivalent[branch]` in `tests/e2e/patch/test_uncompared_state.py`, seen to fail without the fix.

@@ -1,13 +1,13 @@
 """Recorders evict by themselves, so old steps may be left on one. Its silence is not their loss."""
 import pytest
 
-from harness import COULD_NOT_RUN, OK, REFUSED, Cluster, wait_until
-from workshop import Workshop, edited, mark_in, world
+from harness import COULD_NOT_RUN, OK, REFUSED, Cluster
+from late_marks import SMALL, evict_start, late_mark_in
+from workshop import Workshop, edited, world
 
 GAME = world("int early = 0, late = 0;", "early = n == 50; late += n == 34950; /* more */")
 FIX = edited(GAME, "late += n == 34950;", "")
 HALF_A_FIX = edited(FIX, "/* more */", "if (n == 50) __builtin_trap();")
-SMALL = {"budget": "30MB", "start_share": 0}
 
 
 @pytest.fixture(scope="module")
@@ -16,29 +16,10 @@ def shop(tmp_path_factory):
 
 
 def record_and_evict(shop, cluster, absent=None):
-    """A mark whose session's start the recorders have evicted, but for one that is then down.
-
-    A mark holds the log from the base before its lead-up, which is step 0's if the room has outrun
-    its uplink. Another room is then recorded.
-    """
-    game = shop.build(GAME)
-    present = ",".join(each.listen for each in cluster.recorders if each is not absent)
-    for _ in range(100):
-        mark = mark_in(cluster, game, 35_000)
-        session = cluster.json("show", mark)["session"]
-        wait_until(lambda: "lead-up" in str(cluster.json("show", mark)["holds"]), "it is all held")
-        wait_until(lambda: not cluster.json("show", session)["live"], "the room has ended")
-        if absent:
-            absent.stop()
-        assert cluster.spawn("recorder-load", "fill", 60_000_000, TICKREC_RECORDERS=present,
-                             TICKREC_CONFIG=str(cluster.config)).wait() == 0
-        if cluster.tickrec("rerun", session, "--step", 50, code=None).returncode != OK:
-            return cluster, mark, session
-        if absent:
-            absent.start()
-            cluster.wait_for_ledger()
-        cluster.tickrec("release", mark)
-    pytest.fail("no session's start was evicted")
+    """A mark whose session's start the recorders have evicted, but for one that is then down."""
+    mark, session = late_mark_in(cluster, shop.build(GAME))
+    evict_start(cluster, session, absent)
+    return cluster, mark, session
 
 
 def prove(shop, studio, patch, *flags):
@@ -85,7 +66,8 @@ def test_a_silent_recorder_that_never_had_the_session_changes_nothing(make_clust
     cluster.tickrec("rerun", session, "--from", 10, "--to", 20, code=REFUSED)
 
 
-@pytest.mark.xfail(strict=True, reason="a silent holder is taken to have any step of its session")
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a silent holder is taken to have any step of its session")
 def test_nor_does_one_that_had_evicted_them_too(make_cluster, shop):
     cluster = make_cluster(recorders=3, gateways=1, **SMALL)
     studio = record_and_evict(shop, cluster)

@@ -3,9 +3,10 @@ import signal
 
 from api_client import Client
 from harness import CANNOT_BE_TESTED, REFUSED, wait_until
+from late_marks import SMALL, evict_start, late_mark_in
 from recordings import Recorded
-from test_silent_history import GAME, SMALL
-from workshop import Workshop, mark_in
+from test_silent_history import GAME
+from workshop import Workshop
 
 
 def mark_of(cluster):
@@ -63,22 +64,10 @@ def test_nothing_passes_for_whole_without_a_widening(make_cluster, tmp_path):
 
 def test_no_export_replaces_the_only_copy_of_a_log(make_cluster, tmp_path):
     cluster, file = make_cluster(recorders=3, gateways=1, **SMALL), tmp_path / "m.tickrec"
-    game = Workshop(tmp_path).build(GAME)
-
-    def export_and_evict():
-        mark = mark_in(cluster, game, 35_000)
-        session = cluster.json("show", mark)["session"]
-        wait_until(lambda: "lead-up" in str(cluster.json("show", mark)["holds"]), "it is all held")
-        wait_until(lambda: not cluster.json("show", session)["live"], "the room has ended")
-        file.unlink(missing_ok=True)
-        export = "export", mark, "-o", file, "--cache", tmp_path / "cache"
-        has_start = cluster.json(*export, code=None)["has_start"]
-        assert cluster.spawn("recorder-load", "fill", 60_000_000,
-                             TICKREC_CONFIG=str(cluster.config)).wait() == 0
-        if has_start and cluster.tickrec("rerun", session, "--step", 50, code=None).returncode:
-            return export
-        cluster.tickrec("release", mark)
-    export = wait_until(export_and_evict, "only the export has a session's start", 600)
+    mark, session = late_mark_in(cluster, Workshop(tmp_path).build(GAME))
+    export = "export", mark, "-o", file, "--cache", tmp_path / "cache"
+    assert cluster.json(*export)["has_start"]
+    evict_start(cluster, session)
     assert "only copy" in cluster.tickrec(*export, code=REFUSED).stderr
 
 
