@@ -1,5 +1,5 @@
 # A check reads a derived class's member where the game reads its base's
-Kind: verdict. State: open.
+Kind: verdict. State: fixed.
 
 **Found by** a model that read the code, the manual or the journal. Another wrote its test.
 
@@ -7,6 +7,6 @@ Kind: verdict. State: open.
 
 **Cause.** A check follows a pointer to the whole object, and takes the outermost member of a name.
 
-**Fix.** None was tried in this round.
+**Fix.** It is the same fault as [hidden-member-misread](hidden-member-misread.md), which has the fix.
 
-**Test.** Expected to fail, in `tests/e2e/checks/test_open_proofs.py`: `test_a_check_reads_the_member_that_the_game_reads_through_a_base`.
+**Test.** `tests/e2e/checks/test_hidden_members.py`.

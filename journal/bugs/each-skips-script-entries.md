@@ -11,6 +11,7 @@ Kind: verdict. State: fixed.
 The first try also gave the `n` of `{10, 20, n = 2}`, which failed a right check. The second made every list with named fields an error (each-meets-list-fields).
 Now those are left out, as in 0.2.0. Only a named table in a list of tables is an error, since it may be an entry.
 The third also left out the named entries of a table that has no element 1 (each-skips-named-entries). Those are given again.
+[Named numbers](each-leaves-out-named-numbers.md) were still left out.
 
 **Cost.** A check that gave `each` a list of tables with a named table in it now gets an error.
 

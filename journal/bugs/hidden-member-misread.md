@@ -1,5 +1,5 @@
 # A check reads a derived class's member in place of the base's
-Kind: verdict. State: open.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester, as a lead of the proofs' cases.
 
@@ -7,6 +7,10 @@ Kind: verdict. State: open.
 
 **Cause.** An object is read as its own class, whatever leads to it.
 
-**Fix.** None was tried. Reading the base's would change what a check means that is right today.
+**Fix.** A value remembers the base that a pointer to it was declared with. A check looks a name up in both. If that gives two members with different values, it is an error that offers `["Unit::hp"]` and `["Boss::hp"]`, which now work for any class of the object.
+Reading the base's, as C++ does, was rejected: `inspect` and every diff call the class's own member `unit.hp`, so a check that was copied from there would pass in silence instead.
+The same look-up mends a worse case. If two bases had the name, it read as `nil` through a pointer to either, and now it is that base's. A class's member also hides one in its base's anonymous union now.
 
-**Test.** `test_a_pointer_to_a_base_leads_to_the_bases_member` in `tests/e2e/checks/test_silent_passes.py`, expected to fail.
+**Cost.** A check that reads such a name through a base has to say which it means.
+
+**Test.** `tests/e2e/checks/test_hidden_members.py`.

@@ -261,6 +261,13 @@ void refuse_enum_that_a_script_keeps_by_number(lua_State* lua, const Value& tabl
   }
 }
 
+// Of two members of one object.
+bool read_the_same(const Value& one, const Value& other) {
+  if (are_one_object(object_of(one), object_of(other))) return true;
+  return one.form() == Value::Form::kScalar && other.form() == Value::Form::kScalar &&
+         one.scalar() == other.scalar();
+}
+
 std::optional<Value> field_of(lua_State* lua, const Part& part, std::string_view name) {
   const auto field_in = [&](const Value& object) {
     return object.field(name_in_build(lua, object, name));
@@ -269,7 +276,18 @@ std::optional<Value> field_of(lua_State* lua, const Part& part, std::string_view
     const std::optional<Value> member = part.pointer->member_pointed_to();
     if (auto declared = member ? field_in(*member) : std::nullopt) return declared;
   }
-  return field_in(part.object);
+  std::optional<Value> field = field_in(part.object);
+  const std::optional<Value> base = part.object.base_pointed_to();
+  std::optional<Value> of_base = base ? field_in(*base) : std::nullopt;
+  if (!field || !of_base) return field ? field : of_base;
+  // A path means the whole object's member, and the game's code the base's.
+  if (!read_the_same(*field, *of_base)) {
+    fail(Cause::kInvalid,
+         "{0} and its base {1} each have a field '{2}'; write [\"{1}::{2}\"] for the one that the "
+         "game reads through this pointer, or [\"{0}::{2}\"]",
+         printable(part.object.type().name), printable(base->type().name), printable(name));
+  }
+  return field;
 }
 
 int index_part(lua_State* lua) {
@@ -652,15 +670,31 @@ int pairs_of_part(lua_State* lua) {
   return 1;
 }
 
-// Whether `each` gives the named field whose key and value are on top. Beside a list, such a field
-// says something about the list, as Lua's own `n` does even of an empty one.
-bool is_named_entry(lua_State* lua, int first_element) {
-  const auto is_record = [&](int value) {
-    return lua_istable(lua, value) || luaL_testudata(lua, value, kPartType) != nullptr;
-  };
-  if (lua_isnil(lua, first_element))
-    return text_at(lua, -2) != "n" || lua_isinteger(lua, -1) == 0 || lua_tointeger(lua, -1) != 0;
-  if (!is_record(-1) || !is_record(first_element)) return false;
+// As a bit of a set.
+lua_Integer sort_of_entry(lua_State* lua, int index) {
+  const int type = luaL_testudata(lua, index, kPartType) != nullptr ? LUA_TTABLE
+                   : large_unsigned(lua, index)                     ? LUA_TNUMBER
+                                                                    : lua_type(lua, index);
+  return lua_Integer{1} << type;
+}
+
+// Of the named field whose key and value are on top. Lua's own `n` counts a list's holes too.
+bool is_length_of_list(lua_State* lua, lua_Integer length) {
+  if (lua_isinteger(lua, -1) == 0) return false;
+  const std::string_view name = text_at(lua, -2);
+  const lua_Integer value = lua_tointeger(lua, -1);
+  if (length == 0) return name == "n" && value == 0;
+  if (name == "n") return value >= length;
+  return value == length &&
+         (name == "count" || name == "size" || name == "len" || name == "length");
+}
+
+// Whether `each` gives the named field whose key and value are on top. Beside a list it leaves out
+// only what is shown to be no entry: the list's length, and a value of a sort that no element has.
+bool is_named_entry(lua_State* lua, lua_Integer length, lua_Integer sorts_of_elements) {
+  if (is_length_of_list(lua, length)) return false;
+  if (length == 0) return true;
+  if ((sort_of_entry(lua, -1) & sorts_of_elements) == 0) return false;
   fail(Cause::kInvalid,
        "this table's field '{}' may or may not be one of its entries; write `ipairs` for its list, "
        "or `pairs` for all",
@@ -670,12 +704,13 @@ bool is_named_entry(lua_State* lua, int first_element) {
 // Given a table and its last key: those from 1 on in order, and then its other entries.
 int next_entry(lua_State* lua) {
   constexpr int kPairs = lua_upvalueindex(1), kLength = lua_upvalueindex(2),
-                kNextOther = lua_upvalueindex(3), kElement = lua_upvalueindex(4);
+                kNextOther = lua_upvalueindex(3), kSorts = lua_upvalueindex(4);
   lua_settop(lua, 2);
   if (lua_isnil(lua, kNextOther)) {
     if (next_element(lua) != 0) {
       lua_copy(lua, -2, kLength);
-      lua_copy(lua, -1, kElement);
+      lua_pushinteger(lua, lua_tointeger(lua, kSorts) | sort_of_entry(lua, -1));
+      lua_replace(lua, kSorts);
       return 2;
     }
     lua_settop(lua, 1);
@@ -685,12 +720,13 @@ int next_entry(lua_State* lua) {
     lua_call(lua, 1, 1);
     lua_replace(lua, kNextOther);
   }
+  const lua_Integer length = lua_tointeger(lua, kLength);
   for (;; lua_settop(lua, 2)) {
     for (const int index : {kNextOther, 1, 2}) lua_pushvalue(lua, index);
     lua_call(lua, 2, 2);
     const lua_Integer key = lua_isinteger(lua, -2) != 0 ? lua_tointeger(lua, -2) : 0;
-    if (lua_type(lua, -2) == LUA_TSTRING ? is_named_entry(lua, kElement)
-                                         : key < 1 || key > lua_tointeger(lua, kLength))
+    if (lua_type(lua, -2) == LUA_TSTRING ? is_named_entry(lua, length, lua_tointeger(lua, kSorts))
+                                         : key < 1 || key > length)
       return 2;
     lua_copy(lua, -2, 2);
   }
@@ -703,7 +739,7 @@ int each(lua_State* lua) {
   lua_pushvalue(lua, lua_upvalueindex(1));
   lua_pushinteger(lua, 0);
   lua_pushnil(lua);
-  lua_pushnil(lua);
+  lua_pushinteger(lua, 0);
   lua_pushcclosure(lua, guarded<next_entry>, 4);
   lua_pushvalue(lua, 1);
   lua_pushinteger(lua, 0);

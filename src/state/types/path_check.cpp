@@ -54,10 +54,11 @@ bool is_list(const Type* type) {
   return type->is_container() || type->kind == Kind::kArray || type->kind == Kind::kBits;
 }
 
-bool is_virtual_base(const Type* base, const std::vector<const Type*>& of_any) {
-  return std::ranges::any_of(of_any, [&](const Type* type) {
-    return std::ranges::count(type->virtual_bases, base, &VirtualBase::type) > 0;
-  });
+// As in "Unit::hp".
+bool is_qualified_name_of(const Field& field, const Type& type, std::string_view name) {
+  const size_t colons = name.rfind("::");
+  return colons != name.npos && name.substr(colons + 2) == field.name &&
+         (name.substr(0, colons) == field.declarer || name.substr(0, colons) == type.name);
 }
 
 }  // namespace
@@ -90,8 +91,7 @@ void check_fields(const Program& program, const Type& start, bool is_root,
       if (part.is_index() || type->kind == Kind::kVariant) continue;
       for (const Field& field : type->fields) {
         offer(field.name, field.type);
-        if (part.name == field.declarer + "::" + field.name && is_virtual_base(type, types))
-          possible->add(field.type);
+        if (is_qualified_name_of(field, *type, part.name)) possible->add(field.type);
       }
     }
     if (is_root && &part == parts.data() && !part.is_index()) {

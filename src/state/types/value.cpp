@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <ranges>
 
 #include "base/error.hpp"
 #include "base/text.hpp"
@@ -118,6 +119,8 @@ bool Value::look_inside() {
       if (whole && std::ranges::count(whole->type->bases, type.element, &Field::type) > 0)
         held = whole;
       if (!held) held = {type.element, target};
+      declared_type_ = held->type != type.element ? type.element : nullptr;
+      declared_address_ = target;
       holder_ = type.kind;
       is_target_ = true;
     }
@@ -195,12 +198,19 @@ Value Value::first_target() const {
   TypedWorld& world = shared_->world;
   const uint64_t target = pointer_at(world, *type_, address_);
   const Type* element = type_->element;
+  const auto led_to = [&](const Type& type, uint64_t address) {
+    Value whole = part(type, address);
+    if (&type == element) return whole;
+    whole.declared_type_ = element;
+    whole.declared_address_ = target;
+    return whole;
+  };
   if (const auto object =
           element == nullptr || element->is_polymorphic ? world.object_at(target) : std::nullopt)
-    return part(*object->type, object->address);
+    return led_to(*object->type, object->address);
   const std::optional<Block> block = world.blocks().at(target);
   const std::optional<Run> run = block ? world.contents_of(*block, *element, target) : std::nullopt;
-  Value first = part(run && !type_->points_to_array ? *run->type : *element, target);
+  Value first = led_to(run && !type_->points_to_array ? *run->type : *element, target);
   first.is_target_ = !type_->points_to_array;
   return first;
 }
@@ -214,6 +224,16 @@ std::optional<Value> Value::member_pointed_to() const {
   if (is_same_type(*whole.type_, *element) || std::ranges::any_of(whole.type_->bases, is_element))
     return std::nullopt;
   return part(*element, whole.address_);
+}
+
+std::optional<Value> Value::base_pointed_to() const {
+  if (declared_type_ == nullptr || declared_type_->kind != Kind::kStruct) return std::nullopt;
+  const auto is_it = [&](const auto& base) { return is_same_type(*base.type, *declared_type_); };
+  const bool is_a_base = declared_type_->is_polymorphic
+                             ? !is_same_type(*type_, *declared_type_)
+                             : std::ranges::any_of(type_->bases, is_it) ||
+                                   std::ranges::any_of(type_->virtual_bases, is_it);
+  return is_a_base ? std::optional(part(*declared_type_, declared_address_)) : std::nullopt;
 }
 
 std::optional<Value> Value::array_started() const {
@@ -429,16 +449,41 @@ std::optional<Value> Value::field(std::string_view name) const {
     return inherited_entry(
         [&](lua::Value key) { return key.sort == lua::Sort::kString && reader.text(key) == name; });
   }
-  for (const Field& field : type_->fields) {
-    if (field.name == name) return member(field);
-    if (!field.name.empty()) continue;
-    if (auto inner = member(field).field(name)) return inner;
+  if (auto own = own_field(name)) return own;
+  // Two bases may have the name, so that it means nothing in the whole object.
+  if (const std::optional<Value> base = base_pointed_to()) {
+    if (auto inherited = base->own_field(name)) return inherited;
+  }
+  const std::vector<Named> global = is_root_ ? globals(name) : std::vector<Named>();
+  if (!global.empty()) return global.front().second;
+  const size_t colons = name.rfind("::");
+  const std::optional<Value> named_class =
+      colons != name.npos ? as_class(name.substr(0, colons)) : std::nullopt;
+  return named_class ? named_class->own_field(name.substr(colons + 2)) : std::nullopt;
+}
+
+// A class's members come after those of its bases, which they hide.
+std::optional<Value> Value::own_field(std::string_view name) const {
+  if (const Field* const named = type_->field(name)) return member(*named);
+  for (const Field& field : type_->fields | std::views::reverse) {
+    if (auto inner = field.name.empty() ? member(field).field(name) : std::nullopt) return inner;
   }
   for (const auto& [its_name, value] : fields_of_virtual_bases()) {
     if (its_name == name) return value;
   }
-  const std::vector<Named> global = is_root_ ? globals(name) : std::vector<Named>();
-  return global.empty() ? std::nullopt : std::optional(global.front().second);
+  return std::nullopt;
+}
+
+std::optional<Value> Value::as_class(std::string_view name) const {
+  if (type_->name == name) return *this;
+  if (auto base = base_pointed_to(); base && base->type_->name == name) return base;
+  for (const Field& base : type_->bases) {
+    if (base.type->name == name) return part(*base.type, address_ + base.offset);
+  }
+  for (const Run& base : world().virtual_bases_of(*type_, address_)) {
+    if (base.type->name == name) return part(*base.type, base.address);
+  }
+  return std::nullopt;
 }
 
 std::vector<std::pair<Value, Value>> Value::entries() const {

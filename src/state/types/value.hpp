@@ -63,6 +63,11 @@ class Value {
   // For kPointer: whether nothing but plain pointers, such as this one, holds its target.
   bool shares_target() const;
 
+  // If a pointer to one of its base classes has led to it: that part of it, whose members are those
+  // that the game reads through the pointer.
+  std::optional<Value> base_pointed_to() const;
+
+  // A name such as "Unit::hp" means what `hp` does in that class, which is its own or a base.
   std::optional<Value> field(std::string_view name) const;
   // For kStruct and kTable. A key that is no string is written like "[3]".
   std::vector<Named> fields() const;
@@ -119,6 +124,8 @@ class Value {
   Value part(const Type& type, uint64_t address) const { return {shared_, type, address}; }
   Value part(lua::Value value) const;
   Value member(const Field& field) const;
+  std::optional<Value> own_field(std::string_view name) const;
+  std::optional<Value> as_class(std::string_view name) const;
   bool look_inside();
   std::optional<Value> array_started() const;
   std::optional<uint64_t> elements_in_reach() const;
@@ -139,6 +146,8 @@ class Value {
   bool is_in_optional_ = false;
   bool is_target_ = false;  // Of a pointer, so that the rest of its block may be its own.
   Kind holder_ = Kind::kOpaque;
+  const Type* declared_type_ = nullptr;  // Of the pointer that has led to it, if that is another.
+  uint64_t declared_address_ = 0;
   uint64_t spare_elements_ = 0;
   uint64_t alternatives_ = 0;  // A digest of those of the variants that it stands for.
   mutable std::shared_ptr<const Elements> elements_;  // Only if they lie side by side.

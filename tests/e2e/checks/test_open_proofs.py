@@ -55,12 +55,3 @@ def test_a_fix_with_new_state_is_proved_on_steady_inputs(tmp_path):
 
 def test_so_is_the_fix_of_a_bug_that_a_timer_sets_off(tmp_path):
     assert prove_on_steady_blows(tmp_path, 1, "n == 10", "false")["verdict"] == "proved"
-
-
-def test_a_check_reads_the_member_that_the_game_reads_through_a_base(shop):
-    game = world("Unit* unit = new Boss;", "if (n == 80) unit->hp = 0;", """
-        struct Unit { virtual ~Unit() = default; int hp = 5; };
-        struct Boss : Unit { int hp = 9; };""")
-    done = shop.tickrec("rerun", shop.play(shop.build(game), 100),
-                        *shop.check("expect(w.unit.hp > 0)"), code=None)
-    assert done.returncode != 0

@@ -65,6 +65,11 @@ def test_it_fails_where_the_game_breaks_the_rule(find, body):
     ("expect(w.carrier ~= -1)", "0xffffffff"), ("expect(#w.chest.items == 1)", "own count"),
     ("for _, item in each(w.bag.items) do expect(item > 0) end", "own count"),
     ("for _ in each({{}, boss = {}}) do end", "ipairs"),
+    ("for _, n in each{5, 5, boss = -1} do expect(n > 0) end", "'boss'"),
+    ("for _, n in each{5, 'a', boss = 2} do expect(n ~= nil) end", "'boss'"),
+    ("for _, n in each{5, 5, n = -1} do expect(n > 0) end", "'n'"),
+    ("for _, n in each{5, 5, size = 9} do expect(n < 9) end", "'size'"),
+    ("for _, name in each{'ana', host = ''} do expect(#name > 0) end", "'host'"),
     ("expect(w.think ~= 'dye')", "no function"), ("expect(w.narrow ~= 0xffffffff)", "32-bit"),
     ("for i = 1, #w.ammo do expect(w.ammo[i] ~= 0) end", "#list"),
     ("local n = w.ammo[2] expect(0 ~= n)", "#list"), ("expect(not w.lamps[2])", "#list"),
@@ -116,6 +121,9 @@ def test_other_conditions_keep_their_meaning(find):
     "expect(w.ammo[2] == nil and not w.ammo[2] and (w.ammo[2] or 7) == 7 and w.none[0] ~= 5)",
     "local n = w.ammo[2] if n then expect(n ~= 0) end expect(true)",
     "local sum = 0 for _, n in each{10, 20, n = 2} do sum = sum + n end expect(sum == 30)",
+    "for _, n in each{10, 20, count = 2, name = 'x', owner = {}} do expect(n >= 10) end",
+    "for _, n in each(table.pack(10, nil, 20)) do expect(n >= 10) end",
+    "for _, one in each{{hp = 1}, next_id = 7} do expect(one.hp == 1) end",
     "for _ in each{n = 0} do expect(false) end expect(true)"])
 def test_a_check_that_has_one_meaning_is_not_refused(find, body):
     find(body, 0)
@@ -146,10 +154,10 @@ def test_what_a_scripts_function_would_give_is_not_guessed(shop):
         assert "pairs" in shop.json("find", file, *shop.check(body), code=COULD_NOT_RUN)["error"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_a_pointer_to_a_base_leads_to_the_bases_member(shop):
-    game = world("Unit* unit = new Boss;", "unit->hp = 0;", """
-        struct Unit { virtual ~Unit() {} int hp = 5; }; struct Boss : Unit { int hp = 9; };""")
-    done = shop.tickrec("find", shop.play(shop.build(game), 10),
-                        *shop.check("expect(w.unit.hp > 0)"), code=None)
-    assert done.returncode in (CHECK_FAILED, COULD_NOT_RUN)
+def test_each_does_not_pass_over_a_named_number_of_a_scripts_list(shop):
+    game, = shop.build_scripts("hp = {5, 5, boss = 5} function on_step(n) hp.boss = 50 - n end")
+    file = shop.play(game, 100)
+    body = "for _, hp in each(w.lua.hp) do expect(hp > 0) end"
+    assert "pairs" in shop.json("find", file, *shop.check(body), code=COULD_NOT_RUN)["error"]
+    check = shop.check(body.replace("each", "pairs"))
+    assert shop.json("find", file, *check, code=CHECK_FAILED)["step"] == 50
