@@ -1,5 +1,5 @@
 # A batch passes over a check that was made stricter after a rebase
-Kind: wrong answers. State: open.
+Kind: wrong answers. State: fixed.
 
 **Found by** a model tester (edited-check-passed-over).
 
@@ -7,6 +7,11 @@ Kind: wrong answers. State: open.
 
 **Cause.** `add_latest_marks` tells checks apart by their names.
 
-**Fix.** None was built. Going by the text would also run the old mark whenever the rebased one's check has been adapted to its new layout. It needs to know which was edited later, and a list's facts have no versions.
+**Fix.** A rebased mark keeps a digest of each check that its forerunners had when they were rebased, in `rebased_checks`. It stands for an older mark only if that still has one of those, or its own.
+Otherwise both are taken, by `batch` and by `rebase`.
+Going by the text alone would also run the old mark whenever the rebased one's check is adapted to its new layout. Going by the times of edits fails after the next rebase of the suite, which leaves the strict check on a mark with fewer rebases than the lax one.
+Times are used only for a mark that 0.2.0 rebased, which has no digests.
 
-**Test.** `tests/e2e/cluster/test_suite.py::test_a_check_that_is_made_stricter_after_a_rebase_is_run`, expected to fail.
+**Cost.** One more edit on a rebased mark. Two more questions to a gateway for an old mark whose check differs from its rebase's.
+
+**Test.** `test_a_check_that_is_made_stricter_after_a_rebase_is_run` and the next in `tests/e2e/cluster/test_suite.py`, and `test_a_mark_that_the_old_release_rebased_stands_only_for_the_check_of_that_time` in `test_upgrade.py`.

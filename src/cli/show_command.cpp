@@ -71,7 +71,8 @@ void print_mark(const DescribeMark::Reply& reply, int64_t now_unix_ms) {
     fields.add_field("shortened", summary.shortened());
   }
   for (const auto& [key, value] : std::map(summary.facts().begin(), summary.facts().end())) {
-    if (key != protocol::kTagEditsKey && key != protocol::kStackKey && key != protocol::kCheckKey)
+    if (key != protocol::kTagEditsKey && key != protocol::kStackKey && key != protocol::kCheckKey &&
+        key != protocol::kRebasedChecksKey)
       fields.add_field(key, value);
   }
   add_lines(fields, "check", protocol::value_of(summary.facts(), protocol::kCheckKey));

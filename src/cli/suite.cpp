@@ -35,7 +35,39 @@ void add_exports_in(const fs::path& folder, const fs::path& in_folder, std::set<
   }
 }
 
-void add_latest_marks(const protocol::SearchMarks::Reply& found, std::vector<SuiteEntry>& entries) {
+// Nothing if the gateway does not say.
+std::optional<int64_t> time_of_last_edit(Context& context, const SuiteEntry& mark,
+                                         std::string_view key) {
+  protocol::DescribeMark question;
+  question.set_mark(mark.name);
+  auto described = context.run(os::attempt(context.gateways().call(question)));
+  std::optional<int64_t> last;
+  if (!described) return last;
+  for (const format::Fact& edit : described->edits()) {
+    if (edit.key() == key) last = std::max<std::optional<int64_t>>(last, edit.unix_ms());
+  }
+  return last;
+}
+
+// Whether `later`, of the same line of rebases, is shown to have taken over the check that `older`
+// has now. If not, both are run.
+bool stands_for(Context& context, const SuiteEntry& later, const SuiteEntry& older) {
+  using protocol::value_of;
+  const std::string check = value_of(*older.edits, protocol::kCheckKey);
+  const std::string later_check = value_of(*later.edits, protocol::kCheckKey);
+  if (later_check == check ||
+      later_check.starts_with(check + std::string(protocol::kBeforeAddedRenames)))
+    return true;
+  if (const std::string taken = value_of(*later.edits, protocol::kRebasedChecksKey); !taken.empty())
+    return taken.find(rerun::digest_of_check(*older.edits)) != taken.npos;
+  // A rebase of 0.2.0 kept no such list.
+  const auto edited = time_of_last_edit(context, older, protocol::kCheckKey);
+  const auto rebased = time_of_last_edit(context, later, protocol::kRebasesKey);
+  return edited && rebased && *edited < *rebased;
+}
+
+void add_latest_marks(Context& context, const protocol::SearchMarks::Reply& found,
+                      std::vector<SuiteEntry>& entries) {
   // Marks with different checks are different tests, though they have one origin.
   using Test = std::pair<std::string, std::string>;
   const auto place_of = [](const SuiteEntry& mark) {
@@ -44,20 +76,30 @@ void add_latest_marks(const protocol::SearchMarks::Reply& found, std::vector<Sui
     return std::pair(test, lineage.rebases);
   };
   std::vector<SuiteEntry> marks;
-  std::map<Test, uint64_t> latest;
+  std::map<Test, std::multimap<uint64_t, size_t>> by_rebases;
   for (const protocol::MarkSummary& summary : found.marks()) {
     marks.push_back({.name = to_hex(summary.mark().id()),
                      .edits = EditValues(summary.facts().begin(), summary.facts().end())});
     const auto [test, rebases] = place_of(marks.back());
-    latest[test] = std::max(latest[test], rebases);
+    by_rebases[test].emplace(rebases, marks.size() - 1);
   }
-  const size_t older = std::erase_if(marks, [&](const SuiteEntry& mark) {
+  size_t passed_over = 0;
+  for (const SuiteEntry& mark : marks) {
     const auto [test, rebases] = place_of(mark);
-    return rebases < latest[test];
-  });
-  if (older > 0)
-    fmt::print(stderr, "Passed over {} that rebased ones stand for.\n", count_of(older));
-  std::ranges::move(marks, std::back_inserter(entries));
+    const std::multimap<uint64_t, size_t>& line = by_rebases[test];
+    const auto first_later = line.upper_bound(rebases);
+    if (std::any_of(first_later, line.end(), [&](const auto& later) {
+          return stands_for(context, marks[later.second], mark);
+        })) {
+      ++passed_over;
+      continue;
+    }
+    if (first_later != line.end())
+      fmt::print(stderr, "Mark {} is taken too, since no rebased one has its check.\n", mark.name);
+    entries.push_back(mark);
+  }
+  if (passed_over > 0)
+    fmt::print(stderr, "Passed over {} that rebased ones stand for.\n", count_of(passed_over));
 }
 
 protocol::ReadLedger question_for_edits(const MarkId& mark) {
@@ -94,7 +136,7 @@ std::vector<SuiteEntry> SuiteChoice::list(Context& context) const {
     const auto found = search_marks(context, search.filter());
     warn_of_silence(found.silent_recorders());
     warn_unless_confirmed(found.as_of());
-    add_latest_marks(found, entries);
+    add_latest_marks(context, found, entries);
   }
   if (entries.empty()) fail(Cause::kNotFound, "no export or mark matches, so nothing was run");
   return entries;

@@ -23,7 +23,7 @@ struct SuiteChoice {
   // After the command's own options, since the filters are many.
   void declare(Arguments& arguments);
   // Where a filter matches a mark and others that were rebased from it, the latest stand for the
-  // rest. Throws if that gives no entry.
+  // rest, unless those have been given another check since. Throws if that gives no entry.
   std::vector<SuiteEntry> list(Context& context) const;
 };
 

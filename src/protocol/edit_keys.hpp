@@ -15,6 +15,7 @@ constexpr const char* kTagEditsKey = "tag_edits";        // See mark_tags.hpp.
 // Of a mark that `rebase` made: the id of the first in that line of marks, and its place in that.
 constexpr const char* kRebasedFromKey = "rebased_from";
 constexpr const char* kRebasesKey = "rebases";
+constexpr const char* kRebasedChecksKey = "rebased_checks";  // See rerun/rebase/lineage.hpp.
 // The ids, in hex, of holds that `recover` found lost and could not bring back. The mark is whole
 // without them. A copy that turns up is still used.
 constexpr const char* kLostHoldsKey = "lost_holds";
@@ -36,8 +37,8 @@ std::string value_of(const Values& values, const std::string& key) {
 
 // Code and ids would match a search by chance, and a search can release marks.
 inline bool is_searched_key(std::string_view key) {
-  for (const char* unsearched :
-       {kCheckKey, kDuplicateOfKey, kTagEditsKey, kRebasedFromKey, kRebasesKey, kLostHoldsKey}) {
+  for (const char* unsearched : {kCheckKey, kDuplicateOfKey, kTagEditsKey, kRebasedFromKey,
+                                 kRebasesKey, kRebasedChecksKey, kLostHoldsKey}) {
     if (key == unsearched) return false;
   }
   return true;

@@ -224,6 +224,7 @@ protocol::EditValues edits_for_new_mark(protocol::EditValues edits, const MarkId
   const Lineage lineage = lineage_of(old_mark.hex(), edits);
   edits[protocol::kRebasedFromKey] = lineage.first_mark;
   edits[protocol::kRebasesKey] = std::to_string(lineage.rebases + 1);
+  edits[protocol::kRebasedChecksKey] = rebased_checks_after(edits);
   edits.erase(protocol::kCheckKey);
   edits.erase(protocol::kCheckNameKey);
   try {

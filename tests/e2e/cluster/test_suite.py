@@ -138,19 +138,51 @@ def test_a_name_that_is_used_again_is_followed_only_as_far_as_the_build_has_come
         assert outcomes(shop.json("batch", new, "--build", later)) == {f"{file.stem}.lua": "passed"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+class Damage:
+    """A fixed mark whose game's damage drops to 0, and which keeps a lax check for that."""
+
+    def __init__(self, cluster, shop, folder):
+        self.cluster, self.shop, self.file = cluster, shop, folder / "damage.lua"
+        cluster.wait_for_ledger()
+        self.first = cluster.json("import", shop.play(self.game("", 0), 100, lead=50))["mark"]
+        wait_until(lambda: cluster.json("marks")["marks"], "it is listed")
+        cluster.tickrec("edit", self.first, "--status=fixed", *self.check("> 0"))
+
+    def game(self, fields, damage):
+        return self.shop.build(
+            world(f"{fields} int damage = 5;", f"if (n >= 80) damage = {damage};"))
+
+    def check(self, condition):
+        self.file.write_text(f"function check(world) expect(world.damage {condition}) end")
+        return "--check", self.file
+
+    def batch(self, fields, damage, marks):
+        wait_until(lambda: self.cluster.json("marks", "--status=fixed")["total"] == marks,
+                   "all are listed")
+        results = self.cluster.json("batch", "--status=fixed", "--build", self.game(fields, damage),
+                                    code=None)
+        return {case["name"]: case["outcome"] for case in results["cases"]}
+
+
 def test_a_check_that_is_made_stricter_after_a_rebase_is_run(cluster, shop, tmp_path):
-    def game(field, damage):
-        return shop.build(world(f"{field} int damage = 5;", f"if (n >= 80) damage = {damage};"))
-    check, file = tmp_path / "damage.lua", shop.play(game("", 0), 100, lead=50)
-    cluster.wait_for_ledger()
-    cluster.tickrec("import", file)
-    mark = wait_until(lambda: cluster.json("marks")["marks"], "it is listed")[0]["id"]
-    check.write_text("function check(world) expect(world.damage > 0) end")
-    cluster.tickrec("edit", mark, "--status=fixed", "--check", check)
-    cluster.tickrec("rebase", mark, "--build", game("int wind = 0;", 0))
-    wait_until(lambda: cluster.json("marks", "--status=fixed")["total"] == 2, "both are listed")
-    check.write_text("function check(world) expect(world.damage >= 5) end")
-    cluster.tickrec("edit", mark, "--check", check)
-    half_fix = game("int wind = 0;", 1)
-    assert cluster.tickrec("batch", "--status=fixed", "--build", half_fix, code=None).returncode
+    bug, wind, rain = Damage(cluster, shop, tmp_path), "int wind = 0;", "int rain = 0, wind = 0;"
+    second = cluster.json("rebase", bug.first, "--build", bug.game(wind, 0))["mark"]
+    assert bug.batch(wind, 1, marks=2) == {second: "passed"}
+    cluster.tickrec("edit", bug.first, *bug.check(">= 5"))
+    assert bug.batch(wind, 1, marks=2) == {bug.first: "failed", second: "passed"}
+
+    # The strict check is now on a mark with fewer rebases than the lax one.
+    cases = cluster.json("rebase", "--status=fixed", "--build", bug.game(rain, 0))["cases"]
+    made = {case["name"]: case["mark"] for case in cases}
+    assert bug.batch(rain, 1, marks=4) == {made[bug.first]: "failed", made[second]: "passed"}
+
+
+def test_a_rebased_mark_whose_check_is_adapted_still_stands_for_the_old(cluster, shop, tmp_path):
+    bug, wind, rain = Damage(cluster, shop, tmp_path), "int wind = 0;", "int rain = 0, wind = 0;"
+    second = cluster.json("rebase", bug.first, "--build", bug.game(wind, 0),
+                          *bug.check("~= 0"))["mark"]
+    assert bug.batch(wind, 5, marks=2) == {second: "passed"}
+    third = cluster.json("rebase", second, "--build", bug.game(rain, 0))["mark"]
+    cluster.tickrec("edit", third, *bug.check("> world.rain"))
+    cluster.tickrec("release", second)
+    assert bug.batch(rain, 5, marks=2) == {third: "passed"}
