@@ -1,5 +1,5 @@
 # An export does not wait for a slow recorder
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** a model that read the code, the manual or the journal. Another wrote its test.
 
@@ -7,6 +7,8 @@ Kind: promise. State: open.
 
 **Cause.** A look-up gives the other holders a second once it has the steps.
 
-**Fix.** None was tried in this round. The answer is true, and a second try usually works.
+**Fix.** If a recorder is silent when every piece is wanted, the command asks again with `wait_for_slow`, which gives each 8 s. After one has stayed silent, it waits no more.
 
-**Test.** Expected to fail, in `tests/e2e/cluster/test_open_promises.py`: `test_an_export_waits_for_a_slow_recorder`.
+**Cost.** With a paused recorder, `export` and `clients` take up to 8 s longer to say that their answer is partial. A gateway of 0.2.0 does not wait.
+
+**Test.** `test_an_export_waits_for_a_slow_recorder` in `tests/e2e/cluster/test_export.py`.

@@ -87,13 +87,15 @@ os::Task<Listing> ask_recorders(os::Host& host, const Match& session, const Loca
   *question.mutable_steps() = request.steps();
   question.set_with_report(true);
   os::Group<os::Address, ListPieces::Reply> calls(host.loop);
+  const os::Duration answer_time = request.wait_for_slow() ? kTimeForSlowRecorder : kAnswerTime;
   for (const os::Address& to : session.holders())
-    calls.add(to, call(host, to, question, kAnswerTime, lane));
+    calls.add(to, call(host, to, question, answer_time, lane));
 
   Listing listing(format::to_range(request.steps()));
   unsigned silent = session.holders_size();
-  const os::Duration patience =
-      request.every_piece() ? kStragglerTimeForEveryPiece : kStragglerTime;
+  const os::Duration patience = request.wait_for_slow() ? kTimeForSlowRecorder
+                                : request.every_piece() ? kStragglerTimeForEveryPiece
+                                                        : kStragglerTime;
   os::Time deadline = os::kNever;
   while (auto finished = co_await calls.next(deadline)) {
     if (!finished->outcome) continue;

@@ -5,6 +5,9 @@
 
 namespace tickrec::protocol {
 
+// What a request with `wait_for_slow` gives each recorder.
+constexpr os::Duration kTimeForSlowRecorder = std::chrono::seconds(8);
+
 // Gets the pieces for some steps of a session from its recorders, starting with those that `found`
 // names in its one match. If steps are lacking it asks everybody, and waits a little for any that a
 // live room may be sending. Throws kUnavailable if no recorder of the session answers.

@@ -7,6 +7,7 @@
 #include "os/scope.hpp"
 #include "protocol/edit_keys.hpp"
 #include "protocol/gateway.pb.h"
+#include "protocol/steps_lookup.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -347,9 +348,14 @@ Recording::Found ClusterRecording::locate(const std::string& session, StepRange 
   *request.mutable_steps() = format::to_steps(steps);
   request.set_every_piece(wants_every_piece_);
   auto reply = cluster_.real.run(cluster_.directory.locate(request));
-  // Only a gateway knows which of the silent recorders have the session.
+  // Only a gateway knows which of the silent recorders have the session. They may only be slow.
+  // Once one has stayed silent the answer is partial anyway, so nobody is waited for again.
   if (wants_every_piece_ && reply.silent_holders() > 0) {
-    auto known = cluster_.real.run(os::attempt(cluster_.gateways.call(request, kTimeToConfirm)));
+    request.set_wait_for_slow(silent_recorders_ == 0);
+    auto known = cluster_.real.run(os::attempt(
+        cluster_.gateways.call(request, kTimeToConfirm + protocol::kTimeForSlowRecorder)));
+    if (!known && request.wait_for_slow())
+      known = cluster_.real.run(os::attempt(cluster_.directory.locate(request)));
     if (known && known->silent_holders() == 0) reply = std::move(*known);
   }
   silent_recorders_ = std::max(silent_recorders_, reply.silent_holders());

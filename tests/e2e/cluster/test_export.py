@@ -1,13 +1,18 @@
 """Moving marks between clusters and files, and re-runs that need a cluster."""
+import contextlib
 import random
 import signal
+import socket
 import subprocess
+import time
 
 import pytest
 
 from duel import Desk, build, read_output, record_in
-from harness import BIN, COULD_NOT_RUN, DIFFERS, REFUSED, SOURCE, run, wait_until
-from recordings import session_of, wait_until_kept
+from forwarding import Forwarder
+from harness import BIN, COULD_NOT_RUN, DIFFERS, REFUSED, SOURCE, Cluster, run, wait_until
+from recordings import Recorded, session_of, wait_until_kept
+from wire import endpoint
 
 
 @pytest.fixture(scope="module")
@@ -114,3 +119,21 @@ def test_a_mark_reruns_while_all_but_one_of_its_holders_hang(make_cluster):
     for recorder in cluster.recorders[1:]:
         recorder.signal(signal.SIGSTOP)
     assert cluster.json("rerun", room.mark, "--hashes")["hashes"] == live_hashes(room)
+
+
+def test_an_export_waits_for_a_slow_recorder(tmp_path):
+    def hold_up(data):
+        if is_slow and b"ListPieces" in data:
+            time.sleep(5)
+
+    cluster, is_slow = Cluster(tmp_path / "cluster", recorders=2, gateways=1), False
+    listener = socket.create_server((cluster.ip, 0))
+    forwarded = "{}:{}".format(*listener.getsockname())
+    slow = cluster.add("recorder", advertise=forwarded)
+    direct, slow.listen = endpoint(slow.listen), forwarded
+    cluster.recorders.append(slow)
+    port = Forwarder(listener, lambda: socket.create_connection(direct), hold_up)
+    with contextlib.closing(port), contextlib.closing(cluster):
+        [mark] = Recorded(cluster.start(), 100, steps=200).marks
+        is_slow = True
+        assert cluster.json("export", mark, "-o", tmp_path / "m.tickrec", code=None)["gaps"] == []

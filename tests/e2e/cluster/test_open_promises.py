@@ -2,17 +2,13 @@
 import contextlib
 import shutil
 import signal
-import socket
-import time
 
 import pytest
 
-from forwarding import Forwarder
-from harness import OK, Cluster, wait_until
+from harness import OK, wait_until
 from obedient import Server, room_environment
 from recordings import Recorded
 from test_access import start_gateway_with_revoked_file
-from wire import endpoint
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -27,24 +23,6 @@ def test_a_mark_keeps_its_aftermath_though_its_rooms_machine_is_lost(make_cluste
     shutil.rmtree(cluster.unsent, ignore_errors=True)
     wait_until(lambda: cluster.json("marks")["marks"], "it is listed")
     assert cluster.tickrec("rerun", mark, "--to", 120, code=None).returncode == OK
-
-
-def test_an_export_waits_for_a_slow_recorder(tmp_path):
-    def hold_up(data):
-        if is_slow and b"ListPieces" in data:
-            time.sleep(5)
-
-    cluster, is_slow = Cluster(tmp_path / "cluster", recorders=2, gateways=1), False
-    listener = socket.create_server((cluster.ip, 0))
-    forwarded = "{}:{}".format(*listener.getsockname())
-    slow = cluster.add("recorder", advertise=forwarded)
-    direct, slow.listen = endpoint(slow.listen), forwarded
-    cluster.recorders.append(slow)
-    port = Forwarder(listener, lambda: socket.create_connection(direct), hold_up)
-    with contextlib.closing(port), contextlib.closing(cluster):
-        [mark] = Recorded(cluster.start(), 100, steps=200).marks
-        is_slow = True
-        assert cluster.json("export", mark, "-o", tmp_path / "m.tickrec", code=None)["gaps"] == []
 
 
 def test_a_released_mark_does_not_rerun_though_all_its_holders_missed_that(make_cluster):
