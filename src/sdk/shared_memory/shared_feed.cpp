@@ -34,7 +34,9 @@ void check_version(int link_fd) {
   if (pread(link_fd, &version, sizeof version, 0) != sizeof version ||
       version != Shared::kVersion) {
     fail(Cause::kInvalid,
-         "an uplink is started by its room, through an SDK of the same version as this tickrec");
+         "an uplink is started by its room, through an SDK of the same version as this tickrec. "
+         "Put the tickrec that the game server was linked with beside it, or name that in "
+         "TICKREC_PROGRAM");
   }
 }
 

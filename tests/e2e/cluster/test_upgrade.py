@@ -6,6 +6,7 @@ test_stored_folder.py needs none.
 import itertools
 import json
 import os
+import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -14,6 +15,8 @@ import pytest
 
 from harness import BIN, COULD_NOT_RUN, Cluster, run, wait_until
 from recordings import Recorded
+from test_suite import Damage
+from workshop import Workshop
 
 OLD_BUILD = os.environ.get("TICKREC_TEST_OLD_BUILD")
 OLD_BIN = Path(OLD_BUILD or "") / "bin"
@@ -138,3 +141,42 @@ def test_a_backup_through_an_old_gateway_has_the_revocations(tmp_path, request):
     [file] = (tmp_path / "backup").glob("revoked-*.json")
     [token] = json.loads(file.read_text())["tokens"]
     assert token in revoked
+
+
+def test_a_mark_that_the_old_release_rebased_stands_only_for_the_check_of_that_time(
+        make_cluster, tmp_path):
+    cluster = make_cluster(recorders=3, gateways=1)
+    bug, wind = Damage(cluster, Workshop(tmp_path), tmp_path), "int wind = 0;"
+    second = json.loads(run(OLD_BIN / "tickrec", "rebase", bug.first, "--build", bug.game(wind, 0),
+                            "--json", env=cluster.env).stdout)["mark"]
+    wait_until(lambda: cluster.json("marks", "--status=fixed")["total"] == 2, "both are listed")
+    cluster.tickrec("edit", second, *bug.check("> world.wind"))
+    assert bug.batch(wind, 1, marks=2) == {second: "passed"}
+    cluster.tickrec("edit", bug.first, *bug.check(">= 5"))
+    assert bug.batch(wind, 1, marks=2) == {bug.first: "failed", second: "passed"}
+
+
+def test_an_old_game_server_opens_rooms_once_its_machine_has_the_new_package(tmp_path, request):
+    (tmp_path / "bin").mkdir()
+    installed = shutil.copy(OLD_BIN / "tickrec", tmp_path / "bin")
+    cluster = Cluster(tmp_path / "cluster", recorders=3, gateways=1, workers=1)
+    request.addfinalizer(cluster.close)
+    for server in cluster.init().servers.values():
+        server.arguments[0] = installed
+        server.start()
+    cluster.wait_ready()
+
+    def press():
+        done = run(OLD_BIN / "synthetic-room", "--steps=60", "--unpaced", "--mark=60",
+                   env={**cluster.env, "TICKREC_PROGRAM": installed})
+        [answer] = [event for event in map(json.loads, done.stdout.splitlines())
+                    if event["event"] == "answer"]
+        run(installed, "rerun", answer["mark"], env=cluster.env)
+
+    os.replace(shutil.copy(BIN / "tickrec", tmp_path), installed)
+    press()
+    for server in cluster.gateways + cluster.recorders + cluster.workers:
+        server.stop()
+        server.start()
+        cluster.wait_ready()
+        press()

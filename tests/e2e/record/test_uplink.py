@@ -1,12 +1,13 @@
 """Rooms, uplinks, recorders and gateways fail, and recording and F8 go on."""
 import os
+import re
 import shutil
 import signal
 import subprocess
 
 import pytest
 
-from harness import BIN, clean_environment, run, wait_until, Program
+from harness import BIN, SOURCE, clean_environment, run, wait_until, Program
 from obedient import room_environment
 from recordings import (expect_exact, holders_of, newest_step, session_of, wait_for_step,
                         wait_until_kept)
@@ -237,3 +238,21 @@ def test_a_room_that_names_only_recorders_of_one_zone_saves_a_press(make_cluster
     server = serve(env=room_environment(cluster, TICKREC_RECORDERS=named))
     server.do("play", 10)
     server.save()
+
+
+def test_rooms_open_through_an_upgrade_that_follows_the_manual(cluster, tmp_path):
+    """/bin/false stands for a later tickrec that cannot serve this game server."""
+    page = (SOURCE / "docs/upgrading.md").read_text()
+    [keep] = re.findall(r"```sh\n *(cp .*)\n", page)
+    (tmp_path / "bin").mkdir()
+    (tmp_path / "game").mkdir()
+    installed = shutil.copy(BIN / "tickrec", tmp_path / "bin")
+    server = shutil.copy(BIN / "synthetic-room", tmp_path / "game")
+    env = {**cluster.env, "PATH": f"{tmp_path / 'bin'}:{os.defpath}"}
+    env.pop("TICKREC_PROGRAM", None)
+    run("sh", "-c", keep.replace("/srv/game", str(tmp_path / "game")), env=env)
+    os.replace(shutil.copy("/bin/false", tmp_path), installed)
+    done = run(server, f"--game={BIN.parent}/games/synthetic/synthetic.so", "--steps=60",
+               "--unpaced", "--mark=60", env=env)
+    [mark] = re.findall(r'"mark":"(\w+)"', done.stdout)
+    cluster.tickrec("rerun", mark)
