@@ -31,6 +31,11 @@ std::optional<Value> place_of(const Counter& counter, const types::WorldView& wo
   std::optional<Value> value = Value::root(world);
   for (const auto& part : counter.route) {
     const auto* const name = std::get_if<std::string>(&part);
+    const std::optional<Value> global = name != nullptr ? value->global(*name) : std::nullopt;
+    if (global && world.is_unrecorded(global->address()) && !value->type().field(*name)) {
+      value = global;
+      continue;
+    }
     value = name != nullptr ? value->field(*name) : value->element(std::get<uint64_t>(part));
     if (!value) return std::nullopt;
   }
@@ -68,7 +73,8 @@ std::vector<Counter> find_counters(const types::WorldView& world,
   std::vector<Counter> found;
   std::deque<std::pair<Value, Counter>> pending{{Value::root(world), {}}};
   for (const std::string& name : new_state) {  // The root lists only the globals in the world.
-    if (const auto global = Value::root(world).field(name); global && !world.has(global->address()))
+    if (const auto global = Value::root(world).global(name);
+        global && !world.has(global->address()))
       pending.emplace_back(*global, Counter{{name}, name});
   }
   size_t searched = 0;

@@ -187,7 +187,7 @@ Value::Form Value::form() const {
   const Type* element = type_->element;
   if (element == nullptr) return world.object_at(target) ? Form::kPointer : Form::kScalar;
   const bool can_read = world.has_state(target, element->size) ||
-                        (world.program().holds(target) &&
+                        (world.program().holds(target) && !world.is_unrecorded(target) &&
                          world.program().file().from(target).size() >= element->size);
   return can_read && element->kind < Kind::kCode && element->size > 0 && !element->is_character
              ? Form::kPointer
@@ -318,7 +318,7 @@ bool Value::is_text() const {
   const bool is_to_text = type_->element != nullptr
                               ? type_->element->is_character
                               : shared_->world.program().literal_at(target).has_value();
-  return is_to_text && shared_->world.text_at(target);
+  return is_to_text && !shared_->world.is_unrecorded(target) && shared_->world.text_at(target);
 }
 
 Scalar Value::scalar() const {
@@ -454,12 +454,24 @@ std::optional<Value> Value::field(std::string_view name) const {
   if (const std::optional<Value> base = base_pointed_to()) {
     if (auto inherited = base->own_field(name)) return inherited;
   }
-  const std::vector<Named> global = is_root_ ? globals(name) : std::vector<Named>();
-  if (!global.empty()) return global.front().second;
+  if (std::optional<Value> found = global(name)) {
+    if (world().is_unrecorded(found->address_)) {
+      fail(Cause::kInvalid,
+           "{} is not recorded: an OWN_MEMORY engine's world is only what it saves. Describe that "
+           "with a `schema`, or read the global with `tickrec log` or `tickrec debug`",
+           printable(name));
+    }
+    return found;
+  }
   const size_t colons = name.rfind("::");
   const std::optional<Value> named_class =
       colons != name.npos ? as_class(name.substr(0, colons)) : std::nullopt;
   return named_class ? named_class->own_field(name.substr(colons + 2)) : std::nullopt;
+}
+
+std::optional<Value> Value::global(std::string_view name) const {
+  const std::vector<Named> found = is_root_ ? globals(name) : std::vector<Named>();
+  return found.empty() ? std::nullopt : std::optional(found.front().second);
 }
 
 // A class's members come after those of its bases, which they hide.

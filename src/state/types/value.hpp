@@ -68,7 +68,10 @@ class Value {
   std::optional<Value> base_pointed_to() const;
 
   // A name such as "Unit::hp" means what `hp` does in that class, which is its own or a base.
+  // Throws kInvalid for a global that no recording has.
   std::optional<Value> field(std::string_view name) const;
+  // For the root. It may be one that is not recorded, and then reads as the file starts it.
+  std::optional<Value> global(std::string_view name) const;
   // For kStruct and kTable. A key that is no string is written like "[3]".
   std::vector<Named> fields() const;
   // For kTable: its keys and values, in the order of the keys.

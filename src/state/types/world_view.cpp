@@ -20,6 +20,26 @@ bool WorldView::has_on_stack(uint64_t address, uint64_t size) const {
          outside_from(address).size() >= std::max<uint64_t>(size, 1);
 }
 
+bool WorldView::is_unrecorded(uint64_t address) const {
+  if (address >= ingame::kWorldAddress || address < ingame::kLibraryAddress) return false;
+  const bool is_engine = program_->definition().owns_its_memory;
+  if (!is_engine && address < ingame::kRuntimeAddress) return false;
+  if (side_ != nullptr && side_->upper_bound(address) != side_->begin()) {
+    const auto& [start, bytes] = *std::prev(side_->upper_bound(address));
+    if (address - start < bytes.size()) return false;
+  }
+  // A section of zeros has no data, so this goes by where each starts.
+  const elf::Section* around = nullptr;
+  for (const elf::Section& section : program_->file().sections()) {
+    if (section.address <= address && (around == nullptr || section.address >= around->address))
+      around = &section;
+  }
+  const std::string_view name = around != nullptr ? around->name : "";
+  return name == ".tickrec.outside" ||
+         (is_engine && (name == ".data" || name == ".bss" || name == ".tickrec.large_data" ||
+                        name == ".tickrec.large_bss"));
+}
+
 BytesView WorldView::outside_from(uint64_t address) const {
   return ingame::is_on_thread_stack(address) ? stack_from(*program_, world(), address)
                                              : program_->file().from(address);

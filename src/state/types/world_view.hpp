@@ -63,6 +63,9 @@ class WorldView {
   bool has_state(uint64_t address, uint64_t size) const {
     return has(address, size) || has_on_stack(address, size);
   }
+  // Whether the game can write there though no recording has it: in an OWN_MEMORY engine's globals,
+  // or one that is TICKREC_OUTSIDE. bytes() gives what the file starts it with, which is no step's.
+  bool is_unrecorded(uint64_t address) const;
   // The bytes from there to the next zero, or nothing if they cannot be read.
   std::optional<std::string_view> text_at(uint64_t address) const;
   template <typename T = uint64_t>
