@@ -5,8 +5,8 @@
 //                tickrec_client_screenshot now and then, and last tickrec_client_frame
 //   tickrec_client_close(client);
 //
-// It starts no thread, reads no calendar, and only tickrec_client_finish waits. Uploads go to the
-// room's uplink over TLS, and never through the room. Use a client from one thread at a time.
+// It starts no thread, reads no calendar, and only opening and finishing can wait. Uploads go to
+// the room's uplink over TLS, and never through the room. Use a client from one thread at a time.
 // F8 itself travels over the game's own network, to tickrec_room_mark (tickrec/room.h).
 // tickrec/client.hpp is the C++ interface.
 #ifndef TICKREC_CLIENT_H

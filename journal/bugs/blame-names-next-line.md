@@ -5,8 +5,9 @@ Kind: wrong answer. State: open.
 
 **How it showed.** With g++ `-O2`, a store to a `variant` was put down to the line after it.
 
-**Cause.** The compiler's line table says so.
+**Cause.** GCC merges the stores of the assignment's two branches into one, and gives that no line. It then lies under the row of the instruction before it, which is of the next line.
 
-**Fix.** None is known. Build with `-O1` or less for exact lines.
+**Fix.** None is possible from the build's debug information. In the test's build, the store is at no row of the line table, and outside every inlined call of its own line, so nothing ties it to that line.
+Going back to an earlier row whenever a store has none of its own would misname ordinary stores, most of which follow another instruction of their line. Give `--build` an `-O0` build for exact lines.
 
 **Test.** Expected to fail, in `tests/e2e/patch/test_open_verdicts.py`: `test_blame_names_the_line_of_an_optimised_store`.

@@ -103,9 +103,9 @@ struct Gateway {
   }
 };
 
-const Registered<Gateway> kGateway(Topic::kServices, "gateway",
-                                   "Serve the index, the web page and the API; order repairs",
-                                   "tickrec gateway --config server.toml --listen 0.0.0.0:7400");
+const Registered<Gateway> kGateway(
+    Topic::kServices, "gateway", "Serve the index, the web page and the API; order repairs",
+    "tickrec gateway --config server.toml --listen 0.0.0.0:7400 --data /srv/gateway");
 
 }  // namespace
 }  // namespace tickrec::cli

@@ -44,7 +44,7 @@ std::string general_footer() {
   }
   return text +
          "\nExit codes: 0 done or identical, 1 differs, 2 could not run, 3 refused, 4 check "
-         "failed,\n5 inconclusive."
+         "failed,\n5 inconclusive. For that or 2 in one of its cases, batch exits 125."
          "\n\nExample:\n  tickrec up --detach && tickrec marks";
 }
 

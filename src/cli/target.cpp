@@ -39,7 +39,7 @@ void declare_playing(Target& target, Arguments& arguments) {
 }
 
 void declare_step(Target& target, Arguments& arguments) {
-  arguments.optional("--step", target.choice.step, "One step, in place of the mark's");
+  arguments.optional("--step", target.choice.step, "The step to go by, in place of the mark's");
 }
 
 }  // namespace

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 
+from api_client import Client
 from harness import BIN, COULD_NOT_RUN, Cluster, run, wait_until
 from recordings import Recorded
 from test_suite import Damage
@@ -180,3 +181,19 @@ def test_an_old_game_server_opens_rooms_once_its_machine_has_the_new_package(tmp
         server.start()
         cluster.wait_ready()
         press()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_request_that_is_repeated_across_a_gateways_upgrade_gets_its_first_outcome(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    [mark], [gateway] = Recorded(cluster, 100, steps=200).marks, cluster.gateways
+    change = {"status": "fixed", "request_id": "ci-run-977"}
+    for folder in OLD_BIN, BIN:
+        gateway.stop()
+        gateway.arguments[0] = str(folder / "tickrec")
+        gateway.start()
+        cluster.wait_for_ledger()
+        api = Client(cluster)
+        change.setdefault("version", api.json("GET", "marks")["ledger"]["version"])
+        api.json("PATCH", f"marks/{mark}", change)
+        cluster.tickrec("edit", mark, "--status=open")
