@@ -1,5 +1,5 @@
 # A rebase accepts a build that has mended a cause from before the window
-Kind: wrong answer. State: open.
+Kind: wrong answer. State: partly fixed.
 
 **Found by** a model tester (`rebase-keeps-latent-cause`). Another model wrote its test.
 
@@ -7,6 +7,10 @@ Kind: wrong answer. State: open.
 
 **Cause.** The converted world keeps the stuck flag. `why_bug_is_lost` in `src/rerun/rebase/rebase.cpp` sees only a check that fails in the first step.
 
-**Fix.** None was tried. The first try would be to play the new build from step 0 where the start is kept, and to refuse if it does not fail there.
+**Fix.** The build plays from step 0 ([the design](../own-world-in-a-rebase.md)). It is refused if it passes there with the live room's messages, and has changed nothing in set-up or in the window. `--from` overrules that.
 
-**Test.** Expected to fail, in `tests/e2e/patch/test_open_rebases.py`: `test_a_build_that_mends_a_cause_from_before_the_window_is_refused`.
+**What is left.** A build that mends the cause and also tunes the window is accepted, with a line that says that its own play does not meet the bug. Refusing those too was considered. But `wind += 3` in place of `wind += 1` steps over the value that arms a bug, in `tests/e2e/patch/test_rebased_values.py`, and that build still has the bug. It passes and fails from the same worlds as a fix does, so no play tells them apart. With the start gone, nothing can be played.
+
+**Cost.** A build whose only change is a tuning before the window, and which then misses the bug with the same messages, needs `--from`.
+
+**Test.** `test_a_build_that_mends_a_cause_from_before_the_window_is_refused` in `tests/e2e/patch/test_rebased_guesses.py`. `test_so_is_one_that_is_tuned_as_well` is expected to fail.

@@ -12,6 +12,6 @@ Kind: wrong answers. State: partly fixed.
 **Cost.** A rebase plays two more rooms for the length of the window. If names are renumbered or values tuned, it also plays the session from step 0. A mark whose flags or arrays are converted now needs a check.
 
 **What is left.** With the start gone, flags that neither the set-up nor the window's inputs set keep their old bits. The report says that they may. No fix is possible there: `flags = 1` and `level = 1`
-leave the same bytes and the same debug information. If only the recorded tuning meets the bug, or there is no check, that is kept, and named. A new container still starts empty.
+leave the same bytes and the same debug information. If only the recorded tuning meets the bug, or there is no check, that is kept, and named.
 
 **Test.** `tests/e2e/patch/test_rebased_values.py`. `test_so_do_flags_that_only_lost_steps_set` is expected to fail.

@@ -1,5 +1,5 @@
 # A rebase converts a short `new[]` array as one object
-Kind: wrong answer. State: open.
+Kind: wrong answer. State: fixed.
 
 **Found by** a model tester (`rebase-leaves-short-array-small`). Another model wrote its test.
 
@@ -7,6 +7,10 @@ Kind: wrong answer. State: open.
 
 **Cause.** `src/state/types/typed_world.cpp` takes a small block whose later elements are zeros for one object.
 
-**Fix.** None was tried. The first try would be to convert as many elements as fit in the block, wherever it could hold more than one.
+**Fix.** The new build's rooms show, for each pointer field, how many elements its block has. The converted block gets as many, if the old one had room for them. Where the start is kept, [the build's own world](../own-world-in-a-rebase.md) shows it too.
 
-**Test.** Expected to fail, in `tests/e2e/patch/test_open_rebases.py`: `test_a_short_array_whose_tail_is_zeros_grows_with_its_type`.
+Giving every small block room for all that fit was rejected: a single object would then look like an array to `inspect` and to comparisons. With the start gone, an array that only lost steps made is still taken for one object, since it has the same bytes as one.
+
+**Cost.** None.
+
+**Test.** `test_a_short_array_whose_tail_is_zeros_grows_with_its_type` in `tests/e2e/patch/test_rebased_guesses.py`, and `short_array` in `tests/e2e/patch/test_rebased_shapes.py`.

@@ -1,5 +1,5 @@
 # A rebase accepts a build that has mended the marked failure, if an earlier one stays
-Kind: wrong answer. State: open.
+Kind: wrong answer. State: fixed.
 
 **Found by** a model tester (`rebase-loses-marked-failure`). Another model wrote its test.
 
@@ -7,6 +7,8 @@ Kind: wrong answer. State: open.
 
 **Cause.** `judge` in `src/rerun/rebase/rebase.cpp` compares only the first failures.
 
-**Fix.** None was tried. The first try would be to ask that the new build also fails where the marked failure begins.
+**Fix.** The marked failure is chosen as a proof chooses it. If it is not the first, the build must fail in that step too, or nearer to it than halfway to the next failure on either side. The exact step was not asked for, since a tuning moves the later of many failures.
 
-**Test.** Expected to fail, in `tests/e2e/patch/test_open_rebases.py`: `test_a_build_that_mends_only_the_marked_failure_is_refused`.
+**Cost.** Two more plays of the window, if the check fails more than once and the builds play differently.
+
+**Test.** `test_a_build_that_mends_only_the_marked_failure_is_refused` in `tests/e2e/patch/test_rebased_guesses.py`.

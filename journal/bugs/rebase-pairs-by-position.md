@@ -1,12 +1,14 @@
 # A rebase pairs a tuple's members by position
-Kind: wrong answer. State: open.
+Kind: wrong answer. State: fixed.
 
 **Found by** a model tester (`rebase-pairs-by-position`). Another model wrote its test.
 
 **How it showed.** `tuple<int, long>` became `tuple<bool, int, long>`, and the `int` had 7 where 5 was due. The tester also saw wrong values for a variant's alternative that was renamed and moved, and for a `priority_queue` with another order. `rebase` exited 0.
 
-**Cause.** By the tester's account, these are paired by position. It was not traced.
+**Cause.** A tuple's elements are named by their places. A lost alternative was taken for the new one in its place. Nothing looked at a queue's comparator.
 
-**Fix.** None was tried. The first try would be to pair members by type where that is unique, and to refuse where it is not. A queue would need the new build's own order.
+**Fix.** A tuple's elements go by type, unless some were only appended or changed their types in place. If the types do not settle it, the conversion is refused. So is a `priority_queue` with another comparator type, and a variant whose lost alternative could be any of several new ones. Where the start is kept, [the build's own world](../own-world-in-a-rebase.md) is then used.
 
-**Test.** Expected to fail, in `tests/e2e/patch/test_open_rebases.py`: `test_a_tuple_with_a_new_first_member_keeps_its_values`.
+**Cost.** Those three are refused if the start is gone. A patch's comparison pairs tuples in the same way.
+
+**Test.** `test_a_tuple_with_a_new_first_member_keeps_its_values` in `tests/e2e/patch/test_rebased_guesses.py`. The tuples and `test_what_nothing_pairs_is_refused` in `tests/e2e/patch/test_rebased_shapes.py`.

@@ -59,12 +59,12 @@ void convert_world_file(const Conversion& order, game::Game& game, BytesView lib
   for (const FirstValue& first : order.first_values())
     first_values[first.key()] = {first.value(), first.has_unused_zeros()};
 
-  const types::HandOver hand_over(original, later, game.grows() ? kSpareBytes : 0);
+  const types::HandOver hand_over(original, later, game.grows() ? kSpareBytes : 0,
+                                  std::move(first_values));
   WorldCopy world(kWorldFd, hand_over.world_bytes(recorded), game::kWorldAddress);
   const std::span<char> added = world.bytes().subspan(recorded.size());
   std::ranges::fill(added.first(std::min(added.size(), file.size() - recorded.size())), '\0');
-  for (const std::string& note : hand_over.carry_out(recorded, game, first_values))
-    answer.add_notes(note);
+  for (const std::string& note : hand_over.carry_out(recorded, game)) answer.add_notes(note);
   if (game.grows()) world.note_growth(game::Game::world_bytes_now());
   if (!later.definition().owns_its_memory)
     update_assets(original, later, game, world.bytes(), answer);

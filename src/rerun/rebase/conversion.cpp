@@ -64,13 +64,20 @@ void watch_new_room(types::Side side, const Snapshot& recorded, const Occasion& 
 }
 
 // Debug information has no default values, so the build shows them in a room of its own.
-types::FirstValues learn_first_values(const Snapshot& recorded, const Occasion& occasion) {
+types::FirstValues learn_first_values(const Snapshot& recorded, const Occasion& occasion,
+                                      const Snapshot* own) {
   types::NewFieldDefaults defaults(*recorded.program, *occasion.patched);
-  if (defaults.has_seen_enough()) return {};
-  watch_new_room(types::kPatched, recorded, occasion, [&](BytesView world, bool /*is_last*/) {
-    defaults.look(world);
-    return !defaults.has_seen_enough();
+  if (!defaults.has_anything_to_learn()) return {};
+  bool is_first = true;
+  watch_new_room(types::kPatched, recorded, occasion, [&](BytesView world, bool is_last) {
+    if (std::exchange(is_first, false) || !defaults.has_seen_enough()) {
+      defaults.look(world);
+    } else if (is_last) {
+      defaults.look_at_played(world);
+    }
+    return true;
   });
+  if (own != nullptr) defaults.look_at_played(own->world->view());
   return defaults.first_values();
 }
 
@@ -146,7 +153,7 @@ void learn_from_new_rooms(const Snapshot& recorded, const Occasion& occasion,
 
 Snapshot convert_world(const Snapshot& recorded, const std::vector<std::string>& renames,
                        const Occasion& occasion, std::vector<std::string>& notes,
-                       types::FieldLessons* lessons) {
+                       types::FieldLessons* lessons, const Snapshot* own) {
   const BytesView world = recorded.world->view();
   Order order;
   order.set_kind(Order::CONVERT);
@@ -154,7 +161,7 @@ Snapshot convert_world(const Snapshot& recorded, const std::vector<std::string>&
   conversion.set_world_bytes(world.size());
   conversion.set_library_bytes(recorded.library.size());
   for (const std::string& rename : renames) conversion.add_renames(rename);
-  for (const auto& [key, value] : learn_first_values(recorded, occasion)) {
+  for (const auto& [key, value] : learn_first_values(recorded, occasion, own)) {
     FirstValue& first = *conversion.add_first_values();
     first.set_key(key);
     first.set_value(value.bytes);
@@ -181,10 +188,10 @@ Snapshot convert_world(const Snapshot& recorded, const std::vector<std::string>&
                     "new ones ({})",
                     count));
   }
-  std::optional<types::FieldLessons> own;
+  std::optional<types::FieldLessons> learnt;
   if (lessons == nullptr) {
-    lessons = &own.emplace(*recorded.program, *occasion.patched);
-    if (own->has_renumbered_names()) learn_from_new_rooms(recorded, occasion, *own);
+    lessons = &learnt.emplace(*recorded.program, *occasion.patched);
+    if (learnt->has_renumbered_names()) learn_from_new_rooms(recorded, occasion, *learnt);
   }
   add_notes(notes, lessons->renumber_fields(file.bytes().first(converted.size())));
   return with_world({.step = recorded.step,

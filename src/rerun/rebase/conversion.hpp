@@ -18,10 +18,11 @@ void learn_from_new_rooms(const Snapshot& recorded, const Occasion& occasion,
 
 // The world of `recorded`, converted for the occasion's other build in a process of its own. Its
 // program has had the `renames` already. Adds to `notes` what was done. Throws kRefused with a
-// clause, or Unrecorded. If no `lessons` are given, it learns those that it needs.
+// clause, or Unrecorded. If no `lessons` are given, it learns those that it needs. `own` is the
+// other build's own world of that step, if it has been played.
 Snapshot convert_world(const Snapshot& recorded, const std::vector<std::string>& renames,
                        const Occasion& occasion, std::vector<std::string>& notes,
-                       types::FieldLessons* lessons = nullptr);
+                       types::FieldLessons* lessons = nullptr, const Snapshot* own = nullptr);
 // A copy with the build's tuned first values. Nothing if it would be the same.
 std::optional<Snapshot> with_tuned_values(const Snapshot& converted, types::FieldLessons& lessons,
                                           std::vector<std::string>& notes);

@@ -6,7 +6,9 @@
 #include "rerun/rebase/conversion.hpp"
 #include "rerun/rebase/lineage.hpp"
 #include "rerun/rebase/new_session.hpp"
+#include "rerun/rebase/own_world.hpp"
 #include "rerun/rebase/rename_file.hpp"
+#include "rerun/rebase/same_failure.hpp"
 #include "rerun/replay/first_answers.hpp"
 #include "rerun/source/transfer.hpp"
 #include "rerun/trial/patched_pair.hpp"
@@ -17,15 +19,22 @@ namespace {
 
 using Evidence = Rebased::Evidence;
 
+// A shorter wait needs no explanation.
+constexpr os::Duration kLongWait = std::chrono::seconds(5);
+constexpr std::string_view kFromStep0 = "Played from step 0";
+
 // A world in which the new build plays as it should.
 struct Accepted {
   Snapshot world;
   bool fails_check = false;
+  bool has_other_set_up = false;  // It is converted, and a new room has tuned values.
 };
 
 Snapshot play_from_step_0(const Occasion& occasion) {
   const Trial& trial = occasion.trial;
   const format::SessionInfo& session = occasion.recording.session();
+  if (trial.announce && occasion.recording.time_to_play(trial.steps.first.number()) >= kLongWait)
+    trial.announce("The build now plays from step 0, to show what world it makes itself.");
   Replay room(
       session,
       {.library = *trial.patched,
@@ -124,10 +133,14 @@ std::optional<Snapshot> attempt(const std::function<Snapshot()>& make, std::stri
   return std::nullopt;
 }
 
+void explain(Rebased& result, std::string_view way, const std::string& clause) {
+  result.explanation += fmt::format("{}{}, {}", result.explanation.empty() ? "" : " ", way, clause);
+}
+
 // Nothing unless the build plays as it should on that world. Either way `result` says why.
 std::optional<Accepted> try_world(const std::function<Snapshot()>& make, std::string_view way,
                                   const Snapshot& recorded, const Occasion& occasion,
-                                  Rebased& result) {
+                                  Rebased& result, std::optional<Report>* played = nullptr) {
   std::optional<Accepted> accepted;
   std::string clause;
   std::optional<Snapshot> world = attempt(make, clause);
@@ -144,7 +157,14 @@ std::optional<Accepted> try_world(const std::function<Snapshot()>& make, std::st
     result.evidence = judge(report, recorded.step, clause);
     result.starts_spoilt =
         recorded.step != Step(0) && first_failure_of(report.original) == recorded.step;
-    const auto lost = why_bug_is_lost(report, recorded.step, occasion.recording);
+    auto lost = why_bug_is_lost(report, recorded.step, occasion.recording);
+    if (result.evidence && result.evidence != Evidence::kSamePlay && !lost &&
+        report.original.check && report.original.check->failures > 1) {
+      if (const std::optional<Step> marked = missing_marked_failure(recorded, *world, occasion))
+        lost = fmt::format("the build has an earlier failure, but not the marked one of step {}.",
+                           *marked);
+    }
+    if (played != nullptr) *played = report;
     if (result.evidence && lost) {
       result.evidence.reset();
       clause = *lost;
@@ -152,27 +172,24 @@ std::optional<Accepted> try_world(const std::function<Snapshot()>& make, std::st
     if (result.evidence) accepted = {*world, first_failure_of(*report.patched).has_value()};
   }
   if (result.evidence) result.explanation.clear();
-  result.explanation += fmt::format("{}{}, {}", result.explanation.empty() ? "" : " ", way, clause);
+  explain(result, way, clause);
   return accepted;
 }
 
 // With the build's tuned values if it plays as it should on those, or else with the recorded ones.
-std::optional<Accepted> try_conversion(const Snapshot& recorded,
+std::optional<Accepted> try_conversion(const Snapshot& recorded, const Snapshot* own,
                                        const std::vector<std::string>& renames,
-                                       const Occasion& occasion,
-                                       const std::function<Snapshot()>& from_step_0,
-                                       Rebased& result) {
+                                       const Occasion& occasion, Rebased& result) {
   std::optional<Snapshot> converted, tuned;
   std::vector<std::string> on_tuning;
+  bool has_tuned_values = false;
   const auto convert = [&] {
     types::FieldLessons lessons(*recorded.program, *occasion.patched);
     learn_from_new_rooms(recorded, occasion, lessons);
-    if (std::string unused;
-        from_step_0 && (lessons.has_renumbered_names() || lessons.has_tuned_values())) {
-      if (const std::optional<Snapshot> own = attempt(from_step_0, unused))
-        lessons.learn_from_own_world(recorded.world->view(), own->world->view());
-    }
-    converted = convert_world(recorded, renames, occasion, result.notes, &lessons);
+    has_tuned_values = lessons.has_tuned_values();
+    if (own != nullptr && (lessons.has_renumbered_names() || has_tuned_values))
+      lessons.learn_from_own_world(recorded.world->view(), own->world->view());
+    converted = convert_world(recorded, renames, occasion, result.notes, &lessons, own);
     tuned = with_tuned_values(*converted, lessons, on_tuning);
     return tuned.value_or(*converted);
   };
@@ -184,30 +201,81 @@ std::optional<Accepted> try_conversion(const Snapshot& recorded,
     found = try_world([&] { return *converted; }, kWay, recorded, occasion, result);
   }
   if (found) {
+    found->has_other_set_up = has_tuned_values;
     std::ranges::move(other_set_up(recorded, occasion, result.notes, &found->world),
                       std::back_inserter(result.notes));
   }
   return found;
 }
 
+// Whether the build, in its own room, shows its players what the original did and has no failure.
+bool comes_through_the_moment(const Report& own) {
+  const std::optional<Step> failure = own.original.first_failure();
+  const Side& build = own.patched.value();
+  return failure && !own.is_void() && !own.cut_short && !build.first_failure() &&
+         (!own.first_other_messages || own.first_other_messages >= failure);
+}
+
+// Rule 23. A conversion guesses, and the build's own world does not. So that takes the converted
+// one's place if it contradicts a guess, and has the bug too.
+std::optional<Accepted> hold_against_own(Accepted converted, const Snapshot& own,
+                                         const Snapshot& recorded, const Occasion& occasion,
+                                         Rebased& result) {
+  const Likeness likeness = compare_with_own(recorded, converted.world, own);
+  if (likeness.is_same) return converted;
+  Rebased other;
+  std::optional<Report> report;
+  std::optional<Accepted> found =
+      try_world([&] { return own; }, kFromStep0, recorded, occasion, other, &report);
+  if (found && likeness.doubt) {
+    result.evidence = other.evidence;
+    result.explanation = other.explanation;
+    result.notes = {"the converted world is not used: " + *likeness.doubt};
+    result.is_converted = false;
+    return found;
+  }
+  if (found) return converted;
+  // It changes nothing in these steps, or in set-up, so what it changes before them is the cure.
+  if (result.evidence == Evidence::kSamePlay && !converted.has_other_set_up &&
+      !occasion.trial.first_step_is_chosen && comes_through_the_moment(report.value())) {
+    result.evidence.reset();
+    result.is_converted = false;
+    result.explanation = other.explanation +
+                         " It fails only on the recorded build's world, so it "
+                         "may have mended a cause from before these steps.";
+    result.advice = fmt::format(
+        "Use a build that still has the bug. If this one has, give --from {} to go by the recorded "
+        "world.",
+        recorded.step);
+    return std::nullopt;
+  }
+  if (report->original.first_failure())
+    result.notes.emplace_back("played from step 0, the build does not meet the bug in this step");
+  if (likeness.doubt) result.notes.push_back(*likeness.doubt);
+  return converted;
+}
+
 std::optional<Accepted> find_world(const Occasion& occasion,
                                    const std::vector<std::string>& renames, Rebased& result) {
-  const Trial& trial = occasion.trial;
   const Snapshot recorded = with_new_names(occasion.recorded, renames, *occasion.patched);
-  std::optional<Snapshot> own;
-  std::function<Snapshot()> from_step_0;
-  if (occasion.recording.reaches({Step(0), trial.steps.last}))
-    from_step_0 = [&] { return own ? *own : own.emplace(play_from_step_0(occasion)); };
+  const bool has_start = occasion.recording.reaches({Step(0), occasion.trial.steps.last});
+  std::string why_no_own;
+  const std::optional<Snapshot> own =
+      has_start ? attempt([&] { return play_from_step_0(occasion); }, why_no_own) : std::nullopt;
   std::optional<Accepted> found;
-  if (recorded.step != Step(0)) {
-    found = try_conversion(recorded, renames, occasion, from_step_0, result);
-    result.is_converted = found.has_value();
-  }
-  if (!found && !result.starts_spoilt && from_step_0) {
-    if (trial.announce && !result.explanation.empty())
-      trial.announce(result.explanation + " The build will now play from step 0.");
-    found = try_world(from_step_0, "Played from step 0", recorded, occasion, result);
+  if (recorded.step != Step(0))
+    found = try_conversion(recorded, own ? &*own : nullptr, renames, occasion, result);
+  result.is_converted = found.has_value();
+  if (found && own) return hold_against_own(*std::move(found), *own, recorded, occasion, result);
+  if (!has_start || result.starts_spoilt) return found;
+  if (own) {
+    found = try_world([&] { return *own; }, kFromStep0, recorded, occasion, result);
     if (found) result.notes.clear();
+  } else if (found) {
+    why_no_own.pop_back();
+    result.notes.push_back("played from step 0, " + why_no_own);
+  } else {
+    explain(result, kFromStep0, why_no_own);
   }
   return found;
 }
@@ -254,15 +322,8 @@ void require_exact_rerun(int file, const Trial& trial) {
   if (report.verdict() == Verdict::kDiverged) throw Stopped(report.original.stop.value());
 }
 
-}  // namespace
-
-std::string_view name_of(Evidence evidence) {
-  constexpr std::string_view kNames[] = {"same_play", "same_failure", "same_stop"};
-  return kNames[static_cast<size_t>(evidence)];
-}
-
-Rebased rebase(Recording& recording, Trial trial, const RebaseOptions& options, os::Random& random,
-               int file) {
+Rebased rebase_steps(Recording& recording, Trial trial, bool may_start_earlier,
+                     const RebaseOptions& options, os::Random& random, int file) {
   TICKREC_ASSERT(recording.mark() != nullptr);
   if (trial.steps.first >= trial.steps.last)
     fail(Cause::kInvalid, "a rebase needs steps to play; give --from an earlier step");
@@ -284,17 +345,17 @@ Rebased rebase(Recording& recording, Trial trial, const RebaseOptions& options, 
     result.notes.push_back(fmt::format(
         "the line {} is not used for a mark whose build has none of its names", printable(line)));
   }
-  if (!accepted && result.starts_spoilt && !trial.first_step_is_chosen) {
+  if (!accepted && result.starts_spoilt && may_start_earlier) {
     Trial longer = trial;
     if (uses_own_check) longer.check.reset();
     longer.steps.first = earliest_start(recording, trial.steps);
-    longer.first_step_is_chosen = true;
     if (longer.steps.first < trial.steps.first)
-      return rebase(recording, std::move(longer), options, random, file);
+      return rebase_steps(recording, std::move(longer), false, options, random, file);
   }
   if (!accepted) {
-    result.advice = result.starts_spoilt ? "Start with --from at a step in which the check holds."
-                                         : advice_for(trial);
+    if (result.starts_spoilt)
+      result.advice = "Start with --from at a step in which the check holds.";
+    if (result.advice.empty()) result.advice = advice_for(trial);
     return result;
   }
 
@@ -308,6 +369,19 @@ Rebased rebase(Recording& recording, Trial trial, const RebaseOptions& options, 
                      file);
   require_exact_rerun(file, trial);
   return result;
+}
+
+}  // namespace
+
+std::string_view name_of(Evidence evidence) {
+  constexpr std::string_view kNames[] = {"same_play", "same_failure", "same_stop"};
+  return kNames[static_cast<size_t>(evidence)];
+}
+
+Rebased rebase(Recording& recording, Trial trial, const RebaseOptions& options, os::Random& random,
+               int file) {
+  const bool may_start_earlier = !trial.first_step_is_chosen;
+  return rebase_steps(recording, std::move(trial), may_start_earlier, options, random, file);
 }
 
 }  // namespace tickrec::rerun

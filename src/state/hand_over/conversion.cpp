@@ -1,6 +1,7 @@
 #include "state/hand_over/conversion.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "state/hand_over/refusal.hpp"
 #include "state/types/elements.hpp"
@@ -38,6 +39,13 @@ bool make_empty(const Type& type, uint64_t address) {
     return false;
   }
   return is_whole;
+}
+
+// Beside the alternative that has taken the place of one that is `gone`.
+bool has_other_successor(const Match& variant, const Type& gone) {
+  return std::ranges::any_of(variant.patched().fields, [&](const Field& field) {
+    return variant.is_new(field, kPatched) && field.type->size == gone.size;
+  });
 }
 
 // An element that is in use got its new fields from the code that filled it in, not from the
@@ -84,6 +92,10 @@ class Converter {
   // Nothing would free what a dead value's constructor allocates.
   bool may_construct(const Type& type) const {
     return type.construct != 0 && (!is_dead_ || is_trivial(type));
+  }
+
+  bool may_place(const FirstValue& value, const Type& type) const {
+    return !is_dead_ || value.bytes.size() == type.size;
   }
 
   void convert(const Match& match, const char* from, uint64_t to, Defaults defaults) {
@@ -152,6 +164,9 @@ class Converter {
         fill(key_of_field(match.patched(), field), *field.type, to + field.offset, defaults);
     }
     for (const auto& [fields, member, is_renamed] : match.members) {
+      const Kind kind = member->patched().kind;
+      if (!member->same_bytes && (kind == Kind::kArray || kind == Kind::kOptional))
+        array_ = key_of_field(match.patched(), *fields[kPatched]);
       try {
         convert_each(*member, from + fields[kOriginal]->offset, to + fields[kPatched]->offset, 1,
                      defaults);
@@ -160,6 +175,7 @@ class Converter {
         refuse_hand_over(fmt::format("{}, in {}", error.what(),
                                      key_of_field(match.patched(), *fields[kPatched])));
       }
+      array_.clear();
     }
     for (const auto& [fields, member, is_renamed] : match.moved_members) {
       if (member->is_plain && member->same_bytes)
@@ -181,8 +197,8 @@ class Converter {
     const FirstValue* first = found != first_values_.end() ? &found->second : nullptr;
     const bool stays_blank =
         defaults == Defaults::kBlank && (first == nullptr || first->has_unused_zeros);
-    if (first != nullptr && !stays_blank) {
-      place_copy(first->bytes, type, to);
+    if (first != nullptr && !stays_blank && may_place(*first, type)) {
+      place_copy(first->bytes, type, to, game_);
     } else if (may_construct(type)) {
       game_.construct(type.construct, to, 1);
     } else if (!make_empty(type, to) && !is_dead_) {
@@ -221,19 +237,41 @@ class Converter {
   }
 
   void convert_array(const Match& match, const char* from, uint64_t to, Defaults defaults) {
+    const std::string key = std::exchange(array_, {});
     if (match.original().is_pool) return convert_pool(match, from, to);
     const Match& element = *match.element;
     const Defaults each = for_elements(match, defaults);
-    if (match.patched().length() > match.original().length() && defaults != Defaults::kInPlace &&
-        !can_be_zeros(element.patched()))
-      refuse_hand_over(
-          "the patch lengthens an array in it, and nothing constructs the new elements");
+    if (match.patched().length() > match.original().length() && defaults != Defaults::kInPlace)
+      fill_new_elements(match, key, to, defaults);
+    const bool is_nested = element.patched().kind == Kind::kArray;
     for (uint64_t i = 0; i < match.original().length(); ++i) {
       const char* const source = from + i * element.size(kOriginal);
       const std::optional<uint64_t> index = match.new_index(i);
       if (!index && !is_zeroes({source, element.size(kOriginal)}))
         refuse_hand_over("the patch shortens an array in it, whose last elements are in use");
+      if (is_nested) array_ = key + "[]";
       if (index) convert_slot(element, source, to + *index * element.size(kPatched), each);
+    }
+    array_.clear();
+  }
+
+  void fill_new_elements(const Match& match, const std::string& key, uint64_t to,
+                         Defaults defaults) {
+    const Type& element = match.element->patched();
+    std::vector<bool> is_old(match.patched().length());
+    for (uint64_t i = 0; i < match.original().length(); ++i) {
+      if (const std::optional<uint64_t> index = match.new_index(i)) is_old[*index] = true;
+    }
+    const bool may_be_zeros = can_be_zeros(element);
+    for (uint64_t i = 0; i < is_old.size(); ++i) {
+      if (is_old[i] || (defaults == Defaults::kBlank && may_be_zeros)) continue;
+      const FirstValue* const first = first_value_of_element(first_values_, key, i);
+      if (first != nullptr && may_place(*first, element)) {
+        place_copy(first->bytes, element, to + i * element.size, game_);
+      } else if (!may_be_zeros) {
+        refuse_hand_over(
+            "the patch lengthens an array in it, and nothing constructs the new elements");
+      }
     }
   }
 
@@ -243,6 +281,10 @@ class Converter {
     const auto index = static_cast<uint8_t>(from[index_offset[kOriginal]]);
     for (const auto& [fields, member, is_renamed] : match.members) {
       if (fields[kOriginal] - match.original().fields.data() != index) continue;
+      if (is_renamed && has_other_successor(match, *fields[kOriginal]->type))
+        refuse_hand_over(fmt::format(
+            "the patch has no alternative {}, and more than one new one that could be it",
+            fields[kOriginal]->name));
       std::fill_n(at(to), match.size(kPatched), '\0');
       at(to)[index_offset[kPatched]] =
           static_cast<char>(fields[kPatched] - match.patched().fields.data());
@@ -255,6 +297,7 @@ class Converter {
   const WorldView& patched_;
   const FirstValues& first_values_;
   const bool is_dead_;
+  std::string array_;  // The key of the array that is converted next.
 };
 
 }  // namespace

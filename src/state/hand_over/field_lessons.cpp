@@ -6,7 +6,6 @@
 
 #include "base/text.hpp"
 #include "state/hand_over/refusal.hpp"
-#include "state/types/address_search.hpp"
 #include "state/types/fingerprint.hpp"
 #include "state/types/number.hpp"
 
@@ -71,52 +70,10 @@ bool may_be_an_address(int64_t number) {
   return word >= ingame::kLibraryAddress && word < ingame::kWorldLimitAddress;
 }
 
-// `lists` has their keys and ends, by the lowest address that only an element can have.
-void refuse_pointers_into(const std::map<uint64_t, std::pair<uint64_t, std::string>>& lists,
-                          BytesView world) {
-  if (lists.empty()) return;
-  for_each_possible_address(world, [&](size_t offset) {
-    uint64_t word = 0;
-    world.copy(reinterpret_cast<char*>(&word), sizeof word, offset);
-    const auto next = lists.upper_bound(word);
-    if (next != lists.begin() && word < std::prev(next)->second.first)
-      refuse_hand_over(fmt::format("the world points into {}, whose elements change places",
-                                   printable(std::prev(next)->second.second)));
-  });
-}
-
 }  // namespace
 
-// Its last enumerator counts the others in both builds, or in neither.
-bool FieldLessons::Numbering::may_index(uint64_t length) const {
-  return is_enum && types::may_index(enums[kOriginal], length) &&
-         types::may_index(enums[kPatched], length) &&
-         types::may_index(enums[kOriginal], length + 1) ==
-             types::may_index(enums[kPatched], length + 1);
-}
-
-std::optional<int64_t> FieldLessons::Numbering::moved(int64_t value) const {
-  return renumber(enums[kOriginal], value, enums[kPatched]);
-}
-
 FieldLessons::FieldLessons(const Program& original, const Program& patched)
-    : walk_(original, patched) {
-  for (const auto& [before, after] : walk_.builds().renumbered_enums()) {
-    numberings_.push_back(
-        {{*before, *after},
-         before->name.empty() ? "the enum of " + before->enumerators.front().first : before->name});
-  }
-  for (const bool are_flags : {true, false}) {
-    Numbering list{.enums = {Type{.kind = Kind::kEnum}, Type{.kind = Kind::kEnum}},
-                   .is_enum = false};
-    for (const auto& [name, numbers] : walk_.builds().renumbered_names()) {
-      if (are_flags && !std::has_single_bit(static_cast<uint64_t>(numbers[kOriginal]))) continue;
-      if (list.name.empty()) list.name = "the list of " + name;
-      for (const Side side : kSides) list.enums[side].enumerators.emplace_back(name, numbers[side]);
-    }
-    if (!list.name.empty()) numberings_.push_back(std::move(list));
-  }
-}
+    : walk_(original, patched), numberings_(numberings_of(walk_.builds())) {}
 
 FieldLessons::Sample FieldLessons::sample(Side side, BytesView bytes) {
   const WorldView world(walk_.builds().program(side), bytes);
@@ -127,13 +84,15 @@ FieldLessons::Sample FieldLessons::sample(Side side, BytesView bytes) {
       numbers.push_back(number_at(world, values.match, values.address + i * values.stride(), side));
   };
   const auto add_list = [&](const FieldValues& list) {
-    if (std::ranges::none_of(numberings_,
-                             [&](const Numbering& one) { return one.may_index(list.count); }) ||
-        sample.lists[list.key].size() == kMostSampled)
-      return;
-    std::vector<uint64_t>& digests = sample.lists[list.key].emplace_back();
-    for (uint64_t i = 0; i < list.count; ++i)
-      digests.push_back(digest_of(world, list.match, list.address + i * list.stride(), side));
+    if (!lists_.is_of_interest(list.count) || sample.lists[list.key].size() == kMostSampled) return;
+    std::vector<ListOrders::List>& lists = sample.lists[list.key];
+    ListOrders::List& seen = lists.emplace_back();
+    for (uint64_t i = 0; i < list.count; ++i) {
+      seen.digests.push_back(static_cast<int64_t>(
+          digest_of(world, list.match, list.address + i * list.stride(), side)));
+    }
+    if (list.block != nullptr && lists.size() == 1)
+      seen.bytes = world.bytes(list.address, list.count * list.stride());
   };
   walk_.walk(side, bytes, {add_numbers, add_list});
   return sample;
@@ -158,23 +117,7 @@ void FieldLessons::learn(const Both<Sample>& samples, bool is_step_0) {
       }
     }
   }
-  for (const auto& [key, lists] : samples[kOriginal].lists) {
-    const auto others = samples[kPatched].lists.find(key);
-    if (others == samples[kPatched].lists.end()) continue;
-    for (size_t i = 0; i < std::min(lists.size(), others->second.size()); ++i) {
-      const std::vector<uint64_t>&before = lists[i], &after = others->second[i];
-      for (const Numbering& numbering : numberings_) {
-        if (before.size() != after.size() || !numbering.may_index(before.size())) continue;
-        Votes& votes = on_lists_[{key, &numbering}];
-        for (size_t index = 0; index < before.size(); ++index) {
-          const size_t moved = numbering.moved(static_cast<int64_t>(index)).value_or(index);
-          if (moved >= after.size() || after[moved] == after[index]) continue;
-          votes.moves += before[index] == after[moved] ? 1 : 0;
-          votes.stays += before[index] == after[index] ? 1 : 0;
-        }
-      }
-    }
-  }
+  lists_.learn({&samples[kOriginal].lists, &samples[kPatched].lists}, is_step_0);
 }
 
 // What is made after step 0 may have been played with already. It counts only if it never varies.
@@ -223,7 +166,7 @@ bool FieldLessons::may_be_played(const FieldValues& values, size_t position, siz
          old == 1 || old == -1;
 }
 
-const FieldLessons::Numbering* FieldLessons::numbering_of(const std::string& key) const {
+const Numbering* FieldLessons::numbering_of(const std::string& key) const {
   const Numbering* best = nullptr;
   uint64_t most = 0;
   for (auto next = on_numbers_.lower_bound({key, nullptr});
@@ -236,43 +179,11 @@ const FieldLessons::Numbering* FieldLessons::numbering_of(const std::string& key
   return best;
 }
 
-const FieldLessons::Numbering* FieldLessons::index_of(const FieldValues& list,
-                                                      const WorldView& world) const {
-  const auto bytes_at = [&](uint64_t index) {
-    return world.bytes(list.address + index * list.stride(), list.stride());
-  };
-  const Numbering* doubted = nullptr;
-  for (const Numbering& numbering : numberings_) {
-    if (!numbering.may_index(list.count)) continue;
-    std::set<uint64_t> places;
-    bool changes = false;
-    for (uint64_t index = 0; index < list.count; ++index) {
-      const uint64_t moved = numbering.moved(static_cast<int64_t>(index)).value_or(list.count);
-      if (moved >= list.count) continue;
-      places.insert(moved);
-      changes |= bytes_at(index) != bytes_at(moved);
-    }
-    const auto found = on_lists_.find({list.key, &numbering});
-    const Votes votes = found != on_lists_.end() ? found->second : Votes();
-    if (!changes || votes.stays > kMargin * votes.moves) continue;
-    if (votes.moves > kMargin * votes.stays && list.match.is_plain && places.size() == list.count)
-      return &numbering;
-    doubted = &numbering;
-  }
-  if (doubted != nullptr) {
-    refuse_hand_over(fmt::format("it renumbers {}, by which {} may be indexed",
-                                 printable(doubted->name),
-                                 printable(list.key.substr(0, list.key.rfind("[]")))));
-  }
-  return nullptr;
-}
-
 std::vector<std::string> FieldLessons::renumber_fields(std::span<char> bytes) {
   if (numberings_.empty()) return {};
-  const WorldView world(walk_.builds().program(kPatched), {bytes.data(), bytes.size()});
+  scripts::WorldEditor world(walk_.builds().program(kPatched), bytes);
   std::set<std::string> notes;
   std::set<uint64_t> done;  // Regions may overlap.
-  std::map<uint64_t, std::pair<uint64_t, std::string>> reordered;
   const auto renumber_each = [&](const FieldValues& values) {
     const Type& type = values.match.original();
     if (!is_integer(type)) return;
@@ -289,23 +200,11 @@ std::vector<std::string> FieldLessons::renumber_fields(std::span<char> bytes) {
         notes.insert(fmt::format("{} has the new numbers of {}", values.key, numbering->name));
     }
   };
-  std::set<std::pair<uint64_t, uint64_t>> done_lists;
-  const auto reorder = [&](const FieldValues& list) {
-    const Numbering* const numbering = index_of(list, world);
-    if (numbering == nullptr || !done_lists.emplace(list.address, list.stride()).second) return;
-    const Bytes old(world.bytes(list.address, list.count * list.stride()));
-    for (uint64_t i = 0; i < list.count; ++i) {
-      const uint64_t place = numbering->moved(static_cast<int64_t>(i)).value();
-      old.copy(&bytes[list.address + place * list.stride() - ingame::kWorldAddress], list.stride(),
-               i * list.stride());
-    }
-    // What starts with numbers is more often pointed to than the first of them.
-    reordered[list.address + (list.match.original().is_number() ? 1 : 0)] = {
-        list.address + old.size(), list.key};
-    notes.insert(fmt::format("{} is in the new order of {}", list.key, numbering->name));
+  const auto rearrange = [&](const FieldValues& list) {
+    if (auto clause = lists_.rearrange(list, world)) notes.insert(*std::move(clause));
   };
-  walk_.walk(kPatched, {bytes.data(), bytes.size()}, {renumber_each, reorder});
-  refuse_pointers_into(reordered, {bytes.data(), bytes.size()});
+  walk_.walk(kPatched, world.world(), {renumber_each, rearrange});
+  lists_.check_pointers(world);
   return {notes.begin(), notes.end()};
 }
 
@@ -324,9 +223,7 @@ std::vector<std::string> FieldLessons::retune_fields(std::span<char> bytes) {
                          : all.size() != first.values[kOriginal].size())
       return;
     // An array that is reordered has its old first values in other places.
-    const auto list = on_lists_.lower_bound({values.key, nullptr});
-    if (list != on_lists_.end() && list->first.first == values.key && list->second.moves > 0)
-      return;
+    if (lists_.may_move(values.key)) return;
     size_t& place = met[values.key];
     const size_t position = std::exchange(counts[values.key], counts[values.key] + values.count);
     for (uint64_t i = 0; i < values.count && place < first.values[kOriginal].size(); ++i) {

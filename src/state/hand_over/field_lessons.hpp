@@ -3,7 +3,7 @@
 #include <map>
 #include <span>
 
-#include "state/hand_over/field_walk.hpp"
+#include "state/hand_over/list_orders.hpp"
 
 namespace tickrec::types {
 
@@ -16,7 +16,7 @@ class FieldLessons {
   // The numbers of one world, by key.
   struct Sample {
     std::map<std::string, std::vector<int64_t>> numbers;
-    std::map<std::string, std::vector<std::vector<uint64_t>>> lists;  // Digests of elements.
+    ListOrders::Lists lists;
   };
 
   // Both must outlive it.
@@ -38,15 +38,6 @@ class FieldLessons {
   std::vector<std::string> retune_fields(std::span<char> world);
 
  private:
-  // An enum in both builds. Renumbered #defines and constants count as one.
-  struct Numbering {
-    Both<Type> enums;
-    std::string name;
-    bool is_enum = true;
-
-    bool may_index(uint64_t length) const;
-    std::optional<int64_t> moved(int64_t value) const;
-  };
   struct Votes {
     uint64_t moves = 0, stays = 0, neither = 0;
   };
@@ -64,13 +55,12 @@ class FieldLessons {
   bool may_be_played(const FieldValues& values, size_t position, size_t count,
                      Both<int64_t> first) const;
   const Numbering* numbering_of(const std::string& key) const;
-  // Nothing if the list stays as it is.
-  const Numbering* index_of(const FieldValues& list, const WorldView& world) const;
 
   FieldWalk walk_;
-  std::vector<Numbering> numberings_;
+  const std::vector<Numbering> numberings_;
+  ListOrders lists_{numberings_};
   std::optional<Sample> own_;
-  Ballot on_numbers_, on_lists_;
+  Ballot on_numbers_;
   std::map<std::string, std::optional<FirstValues>> first_values_;
   std::set<Both<int64_t>> lengths_;  // Of what a new room has more or fewer of.
 };

@@ -20,9 +20,8 @@ class Walker {
     const std::string& key = holder != holders_.end() ? part_key(*holder->second, nullptr)
                                                       : *names_.insert(global).first;
     visit_each({key, *region.match, region.address, region.count});
-    // A list of structs is likelier to be of an enum's length by chance.
-    if (region.match->original().is_number() && region.count > 1)
-      visitor_.list({key, *region.match, region.address, region.count});
+    if (region.count > 1)
+      visitor_.list({key, *region.match, region.address, region.count, &region});
   }
 
  private:

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "state/compare/build_pair.hpp"
+#include "state/types/census.hpp"
 
 namespace tickrec::types {
 
@@ -14,6 +15,7 @@ struct FieldValues {
   const Match& match;  // Its original is of the world's own build.
   uint64_t address;
   uint64_t count;
+  const Region* block = nullptr;  // If they are a list on the heap.
 
   uint64_t stride() const { return match.size(kOriginal); }
 };
@@ -24,7 +26,7 @@ class FieldWalk {
  public:
   struct Visitor {
     std::function<void(const FieldValues&)> numbers;
-    // An array that has one length in both builds, or numbers on the heap. It is met after its
+    // An array that has one length in both builds, or values on the heap. It is met after its
     // parts.
     std::function<void(const FieldValues&)> list;
   };

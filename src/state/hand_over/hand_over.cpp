@@ -37,10 +37,11 @@ uint64_t constructor_bytes(const WorldView& original) {
 
 // The original world's types, each with what the patch makes of it, and what must be rebuilt.
 struct Survey {
-  Survey(BuildPair& builds, BytesView bytes, const std::set<const elf::Symbol*>& left_behind)
+  Survey(BuildPair& builds, BytesView bytes, const std::set<const elf::Symbol*>& left_behind,
+         const FirstValues& first_values)
       : world({builds.program(kOriginal), bytes}),
         census(survey(builds, world, left_behind)),
-        migration(world, checked_census(builds)) {}
+        migration(world, checked_census(builds), first_values) {}
 
   const Census& checked_census(BuildPair& builds) {
     if (!builds.changes().empty()) census.follow_untyped();
@@ -126,8 +127,11 @@ void note_globals(const BuildPair& builds, const WorldView& original,
 
 class HandOver::Plan {
  public:
-  Plan(const Program& original, const Program& patched, uint64_t least_spare_bytes)
-      : builds_(original, patched), least_spare_bytes_(least_spare_bytes) {
+  Plan(const Program& original, const Program& patched, uint64_t least_spare_bytes,
+       FirstValues first_values)
+      : builds_(original, patched),
+        least_spare_bytes_(least_spare_bytes),
+        first_values_(std::move(first_values)) {
     if (original.definition().owns_its_memory != patched.definition().owns_its_memory)
       refuse_hand_over("only one of the builds has save and load callbacks");
     check_thread_locals(builds_);
@@ -148,8 +152,7 @@ class HandOver::Plan {
     return total;
   }
 
-  std::vector<std::string> carry_out(BytesView bytes, game::Game& game,
-                                     const FirstValues& first_values) {
+  std::vector<std::string> carry_out(BytesView bytes, game::Game& game) {
     const WorldView original(builds_.program(kOriginal), bytes);
     const WorldView patched(builds_.program(kPatched), {at(kWorldAddress), world_bytes(bytes)});
     const ingame::WorldHeader header = original.header();
@@ -161,7 +164,7 @@ class HandOver::Plan {
     }
     check_parked_calls(builds_, original);
     std::vector<std::string> notes;
-    note_fields(builds_, first_values, notes);
+    note_fields(builds_, first_values_, notes);
     note_globals(builds_, original, notes);
     for (const RenumberedName& renumbered : builds_.renumbered_names())
       notes.push_back(
@@ -177,7 +180,7 @@ class HandOver::Plan {
         notes.push_back(fmt::format("the constant {} has the patch's value",
                                     display_name(*global.symbols[kOriginal])));
     }
-    Survey survey(builds_, bytes, replaced);
+    Survey survey(builds_, bytes, replaced, first_values_);
     notes.insert(notes.end(), survey.notes.begin(), survey.notes.end());
     check_table_order(builds_, survey.census, replaced);
     survey.migration.allocate(game);
@@ -185,7 +188,7 @@ class HandOver::Plan {
     if (!definition.owns_its_memory) correct_heap(transplant, header);
     // Default constructors must not use up, say, a global counter of ids.
     const Bytes constructed(patched.bytes(kGlobalsAddress, definition.globals_bytes));
-    const Destination destination{game, patched, first_values};
+    const Destination destination{game, patched, first_values_};
     survey.migration.rebuild(destination);
     std::ranges::copy(constructed, at(kGlobalsAddress));
     carry_globals(original, patched, replaced, transplant, destination);
@@ -211,7 +214,7 @@ class HandOver::Plan {
       if (global.is_const && !is_function_static(*global.symbols[kOriginal]))
         constants.insert(global.symbols[kOriginal]);
     }
-    const Survey survey(builds_, bytes, constants);
+    const Survey survey(builds_, bytes, constants, first_values_);
     spare_bytes_ =
         survey.migration.spare_bytes() + room_for_constructors({builds_.program(kOriginal), bytes});
     measured_ = bytes;
@@ -247,21 +250,22 @@ class HandOver::Plan {
 
   BuildPair builds_;
   const uint64_t least_spare_bytes_;
+  const FirstValues first_values_;
   BytesView measured_;  // The world that needs `spare_bytes_`.
   uint64_t spare_bytes_ = 0;
 };
 
-HandOver::HandOver(const Program& original, const Program& patched, uint64_t spare_bytes)
-    : plan_(std::make_unique<Plan>(original, patched, spare_bytes)) {}
+HandOver::HandOver(const Program& original, const Program& patched, uint64_t spare_bytes,
+                   FirstValues first_values)
+    : plan_(std::make_unique<Plan>(original, patched, spare_bytes, std::move(first_values))) {}
 HandOver::~HandOver() = default;
 
 uint64_t HandOver::world_bytes(BytesView original_world) const {
   return plan_->world_bytes(original_world);
 }
 
-std::vector<std::string> HandOver::carry_out(BytesView original_world, game::Game& game,
-                                             const FirstValues& first_values) const {
-  return plan_->carry_out(original_world, game, first_values);
+std::vector<std::string> HandOver::carry_out(BytesView original_world, game::Game& game) const {
+  return plan_->carry_out(original_world, game);
 }
 
 }  // namespace tickrec::types

@@ -18,7 +18,8 @@ class HandOver {
  public:
   // Compares the builds' types. Both must outlive it. The heap gains `spare_bytes` if no type
   // changes, and else room enough. Throws kRefused.
-  HandOver(const Program& original, const Program& patched, uint64_t spare_bytes = 0);
+  HandOver(const Program& original, const Program& patched, uint64_t spare_bytes = 0,
+           FirstValues first_values = {});
   ~HandOver();
 
   // The size of the converted world, which is larger than the original. Throws kRefused.
@@ -28,8 +29,7 @@ class HandOver {
   // `original_world`, and then zeros. On return it is ready to step. Returns notes that are safe
   // for a terminal, such as "Enemy::armour is new". Throws kRefused, naming what could not be
   // carried over.
-  std::vector<std::string> carry_out(BytesView original_world, game::Game& game,
-                                     const FirstValues& first_values = {}) const;
+  std::vector<std::string> carry_out(BytesView original_world, game::Game& game) const;
 
  private:
   class Plan;

@@ -42,9 +42,25 @@ void check_pointers(BuildPair& builds, TypedWorld& world, const Census& census) 
   }
 }
 
+// Its elements lie in the order of a heap, which another comparator would misread.
+bool is_in_queue_of_other_order(const Region& region) {
+  if (!region.holder->original().is_container() || region.holder->original().is_table() ||
+      (region.count < 2 && region.first_index.value_or(0) == 0))
+    return false;
+  const Match* const queue = member_that_leads_to(region).first;
+  if (queue == nullptr || !has_word(queue->original().name, "priority_queue")) return false;
+  const auto orders = for_both([&](Side side) {
+    const Field* const comparator = queue->types[side]->field("comp");
+    const std::string name = comparator != nullptr ? comparator->type->name : "";
+    return name.substr(0, name.find('<'));
+  });
+  return orders[kOriginal] != orders[kPatched];
+}
+
 // Nothing if its holder keeps it as before.
 std::optional<std::string_view> change_of_holder(const BuildPair& builds, const Region& region) {
   const Type& holder = region.holder->original();
+  if (is_in_queue_of_other_order(region)) return "the patch changes the order of its queue";
   if (holder.kind == Kind::kHashTable && !holder.keeps_hashes &&
       region.holder->patched().keeps_hashes)
     return "only the patch's table keeps a hash with each key, as it does if its hasher may throw";
@@ -58,6 +74,35 @@ std::optional<std::string_view> change_of_holder(const BuildPair& builds, const 
 }
 
 }  // namespace
+
+std::pair<const Match*, const Match::Member*> member_that_leads_to(const Region& region) {
+  std::pair<const Match*, const Match::Member*> found{};
+  const Match* part = region.from != nullptr ? region.from->match : nullptr;
+  uint64_t offset = part != nullptr ? region.holder_address - region.from->address : 0;
+  while (part != nullptr && part != region.holder && part->size(kOriginal) > 0) {
+    offset %= part->size(kOriginal);
+    const Kind kind = part->original().kind;
+    if (kind == Kind::kArray || kind == Kind::kOptional) {
+      part = part->element;
+      continue;
+    }
+    const auto member = std::ranges::find_if(part->members, [&](const Match::Member& one) {
+      return offset - one.fields[kOriginal]->offset < one.match->size(kOriginal);
+    });
+    if (kind != Kind::kStruct || member == part->members.end()) break;
+    found = {part, &*member};
+    offset -= member->fields[kOriginal]->offset;
+    part = member->match;
+  }
+  return found;
+}
+
+bool may_be_an_array(const Region& region) {
+  return region.holder != nullptr && region.match != nullptr &&
+         region.holder->element == region.match &&
+         (region.holder->original().kind == Kind::kPointer ||
+          region.holder->original().points_to_array);
+}
 
 void check_holders(BuildPair& builds, TypedWorld& original, const Census& census) {
   check_pointers(builds, original, census);

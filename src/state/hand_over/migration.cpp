@@ -45,8 +45,8 @@ bool keeps_key(const WorldView& world, const Match& key, uint64_t address) {
 
 }  // namespace
 
-Migration::Migration(TypedWorld& original, const Census& census)
-    : original_(original), census_(census) {
+Migration::Migration(TypedWorld& original, const Census& census, const FirstValues& first_values)
+    : original_(original), census_(census), first_values_(first_values) {
   for (const Census::Leaf& container : census.packed_containers()) {
     if (container.match->element->same_bytes) continue;
     if (container.match->original().kind != container.match->patched().kind) continue;
@@ -98,11 +98,25 @@ void Migration::plan(const Region& region) {
       return moves_.push_back({&region, region.address, region.address, region.address});
     return moves_.push_back({.region = &region, .from = region.address, .is_repacked = true});
   }
-  if (!match.must_move && census_.leaf_at(region.address).region == &region && !is_in_function)
-    return moves_.push_back({&region, region.address, region.address, region.address});
+  if (!match.must_move && census_.leaf_at(region.address).region == &region && !is_in_function) {
+    return moves_.push_back({.region = &region,
+                             .from = region.address,
+                             .to = region.address,
+                             .to_first = region.address,
+                             .length = std::min(known_length(region), region.count)});
+  }
   if (is_in_function) refuse(region, "the patch changes what its lambda captures");
-  moves_.push_back(
-      {.region = &region, .from = region.address - header_bytes_of(region), .has_new_block = true});
+  moves_.push_back({.region = &region,
+                    .from = region.address - header_bytes_of(region),
+                    .has_new_block = true,
+                    .length = known_length(region)});
+}
+
+uint64_t Migration::known_length(const Region& region) {
+  const uint64_t length = length_of_block(first_values_, region);
+  const std::optional<Block> block =
+      length > 1 ? original_.blocks().at(region.address) : std::nullopt;
+  return block && region.stride() > 0 ? std::min(length, block->size / region.stride()) : 0;
 }
 
 // Refuses unless the region has its block to itself.
@@ -132,14 +146,21 @@ uint64_t Migration::header_bytes_of(const Region& region) {
 }
 
 uint64_t Migration::spare_bytes() const {
-  if (is_empty()) return 0;
+  std::map<const Match*, uint64_t> counts;
+  for (const Region& region : census_.regions()) {
+    if (region.match != nullptr) counts[region.match] += region.count;
+  }
+  uint64_t bytes = 0;
+  for (const auto& [match, count] : counts) bytes += count * heap_bytes_for(first_values_, *match);
+  if (is_empty() && bytes == 0) return 0;
   // Twice the new tables, so that each still has room to grow.
-  uint64_t bytes = ingame::kWorldGrainBytes;
+  bytes += ingame::kWorldGrainBytes;
   for (const auto& [address, container] : containers_)
     bytes += 2 * bytes_to_repack(original_, container);
   for (const Move& move : moves_) {
     const Type& type = move.region->match->patched();
-    bytes += 2 * (move.region->capacity * type.size + type.alignment + kBytesPerBlock);
+    bytes += 2 * (std::max(move.region->capacity, move.length) * type.size + type.alignment +
+                  kBytesPerBlock);
     if (move.region->match->has_new_fields && !is_trivial(type))
       bytes += move.region->count * kBytesPerConstruction;
   }
@@ -163,8 +184,10 @@ void Migration::allocate(game::Game& game) {
     old_blocks_.push_back(move.from);
     const uint64_t header = region.address - move.from;
     const Type& type = region.match->patched();
-    move.to = game.allocate(
-        round_up(header + region.capacity * type.size, 8) + trailer_bytes(region), type.alignment);
+    move.to =
+        game.allocate(round_up(header + std::max(region.capacity, move.length) * type.size, 8) +
+                          trailer_bytes(region),
+                      type.alignment);
     move.to_first = move.to + header;
   }
 }
@@ -243,7 +266,7 @@ void Migration::rebuild(const Destination& destination) const {
 void Migration::rebuild(const Move& move, const Destination& destination) const {
   const Region& region = *move.region;
   const Match& match = *region.match;
-  const Bytes values(at(region.address), region.count * region.stride());
+  const Bytes values(at(region.address), std::max(region.count, move.length) * region.stride());
   if (holder_kind(region) == Kind::kVector || holder_kind(region) == Kind::kDeque) {
     convert_remains(match, at(region.address + values.size()),
                     move.to_first + region.count * match.size(kPatched),
@@ -256,13 +279,15 @@ void Migration::rebuild(const Move& move, const Destination& destination) const 
   } else {
     std::fill_n(at(region.address), values.size(), '\0');
   }
-  if (!region.is_inferred) {
-    return convert_values(match, values.data(), move.to_first, region.count, Defaults::kNone,
-                          destination);
-  }
-  // The end of a block that a plain pointer leads to was never used, if it is zeros.
+  const uint64_t sure = region.is_inferred ? 0 : region.count;
+  if (sure > 0)
+    convert_values(match, values.data(), move.to_first, sure, Defaults::kNone, destination);
+  if (!region.is_inferred && move.length <= sure) return;
+  // Any more of a block that a plain pointer leads to was never used, if it is zeros.
   const uint64_t used = (values.find_last_not_of('\0') + region.stride()) / region.stride();
-  convert_slots(match, values.data(), move.to_first, used, destination);
+  convert_slots(match, values.data() + sure * region.stride(),
+                move.to_first + sure * match.size(kPatched), std::max(used, move.length) - sure,
+                destination);
 }
 
 void Migration::rebuild_saved_state(const Region& region, const Destination& destination) const {

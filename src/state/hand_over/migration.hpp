@@ -11,7 +11,7 @@ namespace tickrec::types {
 class Migration {
  public:
   // Throws kRefused if some such value cannot be rebuilt.
-  Migration(TypedWorld& original, const Census& census);
+  Migration(TypedWorld& original, const Census& census, const FirstValues& first_values);
 
   // How much more heap the patched world needs.
   uint64_t spare_bytes() const;
@@ -35,9 +35,13 @@ class Migration {
     uint64_t to_first;
     bool has_new_block = false;
     bool is_repacked = false;
+    // Elements that a plain pointer is known to lead to, though they may be zeros, or look like
+    // spare bytes.
+    uint64_t length = 0;
   };
 
   void plan(const Region& region);
+  uint64_t known_length(const Region& region);
   uint64_t header_bytes_of(const Region& region);
   [[noreturn]] void refuse(const Region& region, std::string_view reason) const;
   bool is_in_old_directory(uint64_t address) const;
@@ -46,6 +50,7 @@ class Migration {
 
   TypedWorld& original_;
   const Census& census_;
+  const FirstValues& first_values_;
   std::vector<Move> moves_;                      // Ordered by `from`.
   std::map<uint64_t, Census::Leaf> containers_;  // Those to repack, by address.
   std::map<uint64_t, uint64_t> new_words_;

@@ -98,6 +98,58 @@ const Field* namesake_of(const Field& field, const Type& holder, const Type& oth
   return nullptr;
 }
 
+bool is_tuple(const Type& type) {
+  return !type.fields.empty() && std::ranges::all_of(type.fields, [](const Field& field) {
+    return field.declarer.starts_with("_Head_base<");
+  });
+}
+
+// In their declared order. Their names are "_0", "_1" and so on.
+std::vector<const Field*> elements_of_tuple(const Type& tuple) {
+  std::vector<const Field*> elements;
+  for (const Field& field : tuple.fields) elements.push_back(&field);
+  std::ranges::sort(elements, {},
+                    [](const Field* field) { return std::pair(field->name.size(), field->name); });
+  return elements;
+}
+
+// A tuple's elements have no names but their places, and those mean nothing once one is inserted or
+// they are reordered. They then go by their types.
+struct TuplePairing {
+  bool is_by_place = true;
+  std::map<const Field*, const Field*> by_type;  // Empty if the types do not settle it either.
+};
+
+TuplePairing pair_tuples(const Type& original, const Type& patched) {
+  if (!is_tuple(original) || !is_tuple(patched)) return {};
+  const Both<std::vector<const Field*>> lists{elements_of_tuple(original),
+                                              elements_of_tuple(patched)};
+  const auto is_alike = [](const Field* one, const Field* other) {
+    const Type &ours = *one->type, &theirs = *other->type;
+    return ours.kind == theirs.kind && ours.name == theirs.name &&
+           (!ours.is_number() || ours.size == theirs.size);
+  };
+  const auto [ours, theirs] = std::ranges::mismatch(lists[kOriginal], lists[kPatched], is_alike);
+  if (ours == lists[kOriginal].end() || theirs == lists[kPatched].end()) return {};
+  TuplePairing pairing{.is_by_place = false};
+  bool is_unique = true;
+  for (const Field* field : lists[kOriginal]) {
+    auto alike = lists;
+    for (auto& list : alike) std::erase_if(list, [&](auto one) { return !is_alike(field, one); });
+    if (alike[kPatched].size() != alike[kOriginal].size()) {
+      is_unique = is_unique && alike[kPatched].empty();
+      continue;
+    }
+    for (size_t i = 0; i < alike[kOriginal].size(); ++i)
+      pairing.by_type[alike[kOriginal][i]] = alike[kPatched][i];
+  }
+  if (is_unique &&
+      pairing.by_type.size() == std::min(lists[kOriginal].size(), lists[kPatched].size()))
+    return pairing;
+  // With as many as before, one has only changed its type.
+  return {.is_by_place = lists[kOriginal].size() == lists[kPatched].size()};
+}
+
 }  // namespace
 
 bool has_word(std::string_view text, std::string_view word) {
@@ -363,9 +415,16 @@ const Match* Matches::match_pool(Both<const Type*> storage, std::string_view hol
 void Matches::match_fields(Match& parent) {
   const Type& original = parent.original();
   const Type& patched = parent.patched();
+  const TuplePairing tuples = pair_tuples(original, patched);
+  if (!tuples.is_by_place && tuples.by_type.empty()) {
+    parent.is_compatible = parent.same_bytes = false;
+    return;
+  }
   size_t next_patched = 0;
   for (const Field& field : original.fields) {
-    const Field* other = namesake_of(field, original, patched);
+    if (!tuples.is_by_place && !tuples.by_type.contains(&field)) continue;
+    const Field* other =
+        tuples.is_by_place ? namesake_of(field, original, patched) : tuples.by_type.at(&field);
     const bool is_gone = other == nullptr;
     if (is_gone) {
       // A new name in its place, with its type, is taken for its new name.

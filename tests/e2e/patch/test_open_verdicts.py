@@ -2,7 +2,6 @@
 import pytest
 
 from test_raw_storage import verdict_without_a_field
-from test_rebased_values import rebase
 from test_scripts import RULES, try_edit
 from workshop import Workshop, edited, world
 
@@ -74,12 +73,6 @@ def test_nor_is_a_patch_that_relies_on_its_own_past_said_to_crash(shop):
         game, edited(game, "/* spawn */", "weapon = new int(1);", " && weapon", ""))
     file = shop.play_without_start(original, 3000, lead=50)
     assert shop.json("rerun", file, "--build", patch, code=None)["verdict"] != "crashed"
-
-
-def test_rebase_fills_a_new_container_as_its_constructor_does(shop):
-    _, read = rebase(shop, "/* new */", "", "", "/* new */", "std::vector<int> slots{1, 2};",
-                     keeps_start=False)
-    assert read("slots") == [1, 2]
 
 
 def test_blame_names_the_line_of_an_optimised_store(shop):

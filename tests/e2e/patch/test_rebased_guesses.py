@@ -1,4 +1,4 @@
-"""Known issues of `rebase`: marks that lose their bug, and values that the build never has."""
+"""What a conversion guesses is held against the new build's own play, where that can be had."""
 import pytest
 
 from harness import INCONCLUSIVE, OK
@@ -23,17 +23,27 @@ def rebase(shop, mark, build, check, code=OK):
     return done.returncode, file
 
 
-@known_issue
+def rebase_past_a_cause(shop, *edits, flags=()):
+    source = world("int armed = 0, harm = 0, wind = 0; /* paint */",
+                   "wind += 1; if (n == 100) armed = 1; harm = armed && n == 280;")
+    old, new = shop.build_all(source, edited(source, *PAINTED, *edits))
+    return rebase(shop, shop.play(old, 300, lead=100), new,
+                  [*shop.check("expect(w.harm == 0)"), *flags], code=None)
+
+
 def test_a_build_that_mends_a_cause_from_before_the_window_is_refused(shop):
-    source = world("int armed = 0, harm = 0; /* paint */",
-                   "if (n == 100) armed = 1; harm = armed && n == 280;")
-    old, fixed = shop.build_all(source, edited(source, *PAINTED, "armed = 1", "armed = 0"))
-    code, _ = rebase(shop, shop.play(old, 300, lead=100), fixed,
-                     shop.check("expect(w.harm == 0)"), code=None)
-    assert code == INCONCLUSIVE
+    assert rebase_past_a_cause(shop, "armed = 1", "armed = 0")[0] == INCONCLUSIVE
+
+
+def test_unless_the_user_asks_for_the_recorded_world(shop):
+    assert rebase_past_a_cause(shop, "armed = 1", "armed = 0", flags=["--from", 200])[0] == OK
 
 
 @known_issue
+def test_so_is_one_that_is_tuned_as_well(shop):
+    assert rebase_past_a_cause(shop, "armed = 1", "armed = 0", *WIND)[0] == INCONCLUSIVE
+
+
 def test_a_build_that_mends_only_the_marked_failure_is_refused(shop):
     source = world("int harm = 0; /* paint */", "harm = n == 220 || n == 290;")
     old, fixed = shop.build_all(source, edited(source, *PAINTED, " || n == 290", ""))
@@ -42,20 +52,29 @@ def test_a_build_that_mends_only_the_marked_failure_is_refused(shop):
     assert code == INCONCLUSIVE
 
 
-@known_issue
-def test_a_fix_that_needs_a_new_field_passes_on_the_rebased_mark(shop):
+def batch_with_a_new_field(shop, play):
     source = world("std::vector<Foe> foes;", """
         if (n == 100 || n == 110) {
           const int health = n == 100 ? 500 : 100;
           foes.push_back({health /* keep */});
         }
-        if (n == 280) for (Foe& foe : foes) foe.health = std::min(foe.health + 50, 500);""",
+        if (n == 2980) for (Foe& foe : foes) foe.health = std::min(foe.health + 50, 500);""",
                    "struct Foe { int health; /* field */ };", ["algorithm", "vector"])
     later = edited(source, "/* field */", "int most;", "/* keep */", ", health")
     old, unfixed, fixed = shop.build_all(source, later, edited(later, "50, 500", "50, foe.most"))
     check = shop.check("for _, foe in each(w.foes) do expect(foe.health ~= 150) end")
-    _, file = rebase(shop, shop.play(old, 300, lead=100), unfixed, check)
-    done = shop.tickrec("batch", file, "--build", fixed, "--quick", code=None)
+    _, file = rebase(shop, play(old, 3000, lead=100), unfixed, check)
+    return shop.tickrec("batch", file, "--build", fixed, "--quick", code=None)
+
+
+def test_a_fix_that_needs_a_new_field_passes_on_the_rebased_mark(shop):
+    done = batch_with_a_new_field(shop, shop.play)
+    assert done.returncode == OK, done.stdout
+
+
+@known_issue
+def test_nor_does_it_need_the_sessions_start(shop):
+    done = batch_with_a_new_field(shop, shop.play_without_start)
     assert done.returncode == OK, done.stdout
 
 
@@ -75,7 +94,6 @@ def seen_in_game(shop, before, members, early, seen, *edits):
     return seen_after_rebase(shop, old, new, "seen", "expect(w.stuck == false)")
 
 
-@known_issue
 def test_a_short_array_whose_tail_is_zeros_grows_with_its_type(shop):
     rebased, own = seen_in_game(
         shop, "struct Foe { int hp = 0; /* more */ };", "Foe* foes = nullptr; Foe* boss = nullptr;",
@@ -84,7 +102,6 @@ def test_a_short_array_whose_tail_is_zeros_grows_with_its_type(shop):
     assert rebased == own
 
 
-@known_issue
 def test_a_vector_moves_with_the_enum_that_indexes_it(shop):
     rebased, own = seen_in_game(
         shop, "enum Weapon { kRifle, kBow, kAxe, kWeapons };",
@@ -94,7 +111,6 @@ def test_a_vector_moves_with_the_enum_that_indexes_it(shop):
     assert rebased == own
 
 
-@known_issue
 def test_the_new_elements_of_a_longer_array_are_constructed(shop):
     rebased, own = seen_in_game(
         shop, "struct Slot { int owner = -1; }; constexpr int kSlots = 4;", "Slot slots[kSlots];",
@@ -102,7 +118,6 @@ def test_the_new_elements_of_a_longer_array_are_constructed(shop):
     assert rebased == own
 
 
-@known_issue
 def test_a_tuple_with_a_new_first_member_keeps_its_values(shop):
     rebased, own = seen_in_game(
         shop, "", "std::tuple<int, long> score;",
@@ -111,7 +126,6 @@ def test_a_tuple_with_a_new_first_member_keeps_its_values(shop):
     assert rebased == own
 
 
-@known_issue
 def test_a_scripts_tuned_number_does_not_go_to_an_entry_that_has_moved_up(shop):
     script = """waves = {4, 4, 7}
                 function on_step(n)
