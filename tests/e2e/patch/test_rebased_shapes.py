@@ -53,6 +53,8 @@ CASES = {
     "array_with_room": (WEAPONS, "int ammo[8]{};", armed(), ammo() + " + 1000 * ammo[1]", INSERTED),
     "array_in_optional": (WEAPONS, "std::optional<std::array<int, kWeapons>> bag;",
                           "auto& ammo = bag.emplace();" + armed(), "(*bag)[kBow]", SWAPPED),
+    "longer_array_in_optional": (WEAPONS, "std::optional<std::array<int, kWeapons>> bag;",
+                                 "auto& ammo = bag.emplace();" + armed(), "(*bag)[kBow]", INSERTED),
     "bitset": (WEAPONS, "std::bitset<kWeapons> has;", "has.set(kBow);", "has.to_ulong()", INSERTED),
     "mask": (WEAPONS, "unsigned has = 0;", "has = 1 << kRifle | 1 << kBow;", "has", SWAPPED),
     "longer_array": ("struct Slot { int owner = -1; }; constexpr int kSlots = 4;",
@@ -96,7 +98,8 @@ def test_the_game_finds_what_it_would_have_in_its_own_room(shop, case):
 
 
 def test_rebase_fills_a_new_container_as_its_constructor_does(shop):
-    old, new = builds(shop, "", "/* new */", "", "0", ("/* new */", "std::vector<int> slots{1, 2};"))
+    old, new = builds(shop, "", "/* new */", "", "0",
+                      ("/* new */", "std::vector<int> slots{1, 2};"))
     assert seen_after_rebase(shop, old, new, "slots") == [[1, 2], [1, 2]]
 
 
