@@ -13,4 +13,4 @@ With the start gone, a list that only lost steps made or filled, and that is not
 
 **Cost.** A vector of elements that own memory is refused if it must move.
 
-**Test.** `test_a_vector_moves_with_the_enum_that_indexes_it` in `tests/e2e/patch/test_rebased_guesses.py`, and six cases in `tests/e2e/patch/test_rebased_shapes.py`.
+**Test.** `test_a_vector_moves_with_the_enum_that_indexes_it` in `tests/e2e/patch/test_rebased_guesses.py`, and the cases with `WEAPONS` in `tests/e2e/patch/test_rebased_shapes.py`. An array in an `optional` passes there with and without the fix, so that part of the find was not reproduced.

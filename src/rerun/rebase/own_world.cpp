@@ -40,7 +40,7 @@ Likeness compare_with_own(const Snapshot& recorded, const Snapshot& converted,
                           const Snapshot& own) {
   const types::WorldView theirs(*converted.program, own.world->view());
   const Unlike unlike(converted.view(), theirs);
-  if (unlike.found.unsettled) return {.doubt = *unlike.found.unsettled};
+  if (unlike.found.unsettled) return {.doubt = unlike.found.unsettled};
   if (unlike.paths.empty()) return {.is_same = true};
 
   const Unlike played(recorded.view(), theirs), changed(recorded.view(), converted.view());
