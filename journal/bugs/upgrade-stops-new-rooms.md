@@ -13,5 +13,7 @@ From 0.2.0 nothing is needed, since the shared memory is the same.
 
 **Cost.** One more step.
 
+The case skips the new step, so a room still fails in it, and it passes only by the page. With the step added, a game server of 0.1.0 saved F8.
+
 **Test.** `test_rooms_open_through_an_upgrade_that_follows_the_manual` in `tests/e2e/record/test_uplink.py` runs the manual's command.
 `test_an_old_game_server_opens_rooms_once_its_machine_has_the_new_package` in `tests/e2e/cluster/test_upgrade.py` upgrades such a machine from 0.2.0.
