@@ -11,6 +11,6 @@ Kind: promise. State: fixed.
 
 Withdrawing the hold was rejected: a disk that turned up later would lose its copy. So was passing over every lost window unasked, since an export or a verdict would then shrink without anyone's word.
 
-**Cost.** The mark is still listed as `short`. A command that meets a missing window asks a gateway once more.
+**Cost.** [The mark stayed `short`](given-up-widening-stays-short.md) at first. A command that meets a missing window asks a gateway once more.
 
 **Test.** `tests/e2e/cluster/test_backup.py::test_a_recovered_mark_does_without_a_widening_that_is_lost`.

@@ -5,6 +5,7 @@
 #include "ledger/forgotten_purges.hpp"
 #include "ledger/rows.hpp"
 #include "ledger/timing.hpp"
+#include "protocol/edit_keys.hpp"
 
 namespace tickrec::ledger {
 namespace {
@@ -35,6 +36,20 @@ os::Task<std::vector<format::Tombstone>> ends_in(os::Task<ReadLedger::Reply> rea
   co_return ends;
 }
 
+// Empty if the ledger does not say, so that every window is still looked for.
+os::Task<std::string> read_lost_holds(Client& client, MarkId mark) {
+  ReadLedger request;
+  ask_for(request, edits_prefix(mark), end_of(edits_prefix(mark)));
+  auto read = co_await os::attempt(client.read(request, kSyncTime));
+  std::string ids;
+  if (!read) co_return ids;
+  for (const protocol::LedgerRow& row : read->rows()) {
+    const auto edit = parse_row<EditRow>(row.value());
+    if (edit.key() == protocol::kLostHoldsKey) ids = edit.value();
+  }
+  co_return ids;
+}
+
 }  // namespace
 
 os::Task<protocol::GetStanding::Reply> read_standing(Client& client, MarkId mark) {
@@ -49,8 +64,13 @@ os::Task<protocol::GetStanding::Reply> read_standing(Client& client, MarkId mark
   for (const protocol::LedgerRow& row : read.rows()) {
     if (row.key().starts_with(kMarkRows)) {
       const auto saved = parse_row<MarkRow>(row.value());
-      for (const MarkRow::Window& window : saved.windows())
-        *standing.add_windows() = format::to_steps(format::window_of(window.hold()));
+      std::string lost;
+      if (saved.windows_size() > 1 && read.confirmed())
+        lost = co_await read_lost_holds(client, mark);
+      for (const MarkRow::Window& window : saved.windows()) {
+        if (!protocol::is_among_lost_holds(lost, window.hold().id()))
+          *standing.add_windows() = format::to_steps(format::window_of(window.hold()));
+      }
     } else if (row.key().starts_with(kBinRows)) {
       *standing.mutable_binned() = release_in(mark, parse_row<BinRow>(row.value()));
     } else if (row.key().starts_with(kFilterRows)) {

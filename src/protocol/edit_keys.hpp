@@ -4,6 +4,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/bytes.hpp"
+
 // The keys of a mark's edits that mean something to tickrec. docs/formats/json.md lists them. The
 // ledger knows nothing of them, so each value may have limits::kNoteBytes.
 namespace tickrec::protocol {
@@ -33,6 +35,11 @@ template <typename Values>
 std::string value_of(const Values& values, const std::string& key) {
   const auto found = values.find(key);
   return found == values.end() ? "" : found->second;
+}
+
+// Whether a value of kLostHoldsKey names that hold.
+inline bool is_among_lost_holds(std::string_view lost_holds, BytesView hold) {
+  return lost_holds.find(to_hex(hold)) != lost_holds.npos;
 }
 
 // Code and ids would match a search by chance, and a search can release marks.

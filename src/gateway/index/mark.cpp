@@ -5,6 +5,7 @@
 
 #include "gateway/index/mark_window.hpp"
 #include "ledger/rows.hpp"
+#include "protocol/edit_keys.hpp"
 #include "protocol/void_proofs.hpp"
 
 namespace tickrec::gateway {
@@ -60,6 +61,11 @@ std::string_view Mark::fact(std::string_view key) const {
   return value_of(winning_edit(key));
 }
 
+bool Mark::does_without(const KnownHold& hold) const {
+  return hold.copies.empty() &&
+         protocol::is_among_lost_holds(fact(protocol::kLostHoldsKey), hold.id.view());
+}
+
 bool Mark::has_void_proof() const {
   return has_outgrown_its_proof(*this) ||
          protocol::is_void_proof(value_of(winning_edit("proof")),
@@ -98,6 +104,7 @@ std::optional<MarkState> Mark::assess(unsigned copies) const {
   // A hold that is out of reach matters only if it promised more than what is left.
   const StepRange left = joined_window(*this).steps;
   const auto is_short = [&](const KnownHold& hold) {
+    if (does_without(hold)) return false;
     const bool wider = hold.is_shown_window() && hold.steps.spanning(left) != left;
     // Its copies may be about to be reported, but until then the mark is shown without its steps.
     if (wider && hold.saved && hold.copies.empty()) return true;

@@ -112,6 +112,8 @@ struct Mark {
   const ledger::EditRow* winning_edit(std::string_view key) const;
   // Empty if the key was never set, or is of a void proof.
   std::string_view fact(std::string_view key) const;
+  // Whether `recover` has given that hold up as lost, and no copy of it has turned up since.
+  bool does_without(const KnownHold& hold) const;
   // Its proof says nothing of the mark: see protocol::is_void_proof().
   bool has_void_proof() const;
   // The recorders that are up and have any of its holds, those with a whole window first.

@@ -186,7 +186,8 @@ os::Task<protocol::GetStanding::Reply> Locator::standing_of(MarkId id) {
     *standing.add_tombstones() = tombstone.record;
   if (mark->is_binned()) *standing.mutable_binned() = ledger::release_in(id, mark->binning->row);
   for (const KnownHold& hold : mark->holds) {
-    if (hold.saved && !hold.ended) *standing.add_windows() = format::to_steps(hold.steps);
+    if (hold.saved && !hold.ended && !mark->does_without(hold))
+      *standing.add_windows() = format::to_steps(hold.steps);
   }
   co_return standing;
 }

@@ -140,8 +140,8 @@ std::vector<StepRange> still_wanted(const Cluster& cluster,
 
 bool is_given_up(const protocol::DescribeMark::Hold& hold, const protocol::MarkSummary& mark) {
   return hold.holders().empty() &&
-         protocol::value_of(mark.facts(), protocol::kLostHoldsKey).find(to_hex(hold.id())) !=
-             std::string::npos;
+         protocol::is_among_lost_holds(protocol::value_of(mark.facts(), protocol::kLostHoldsKey),
+                                       hold.id());
 }
 
 protocol::DescribeMark::Reply describe_confirmed(const Cluster& cluster, const MarkId& mark) {

@@ -404,6 +404,10 @@ def test_a_recovered_mark_does_without_a_widening_that_is_lost(make_cluster, fol
     wait_until(lambda: cluster.tickrec("rerun", mark, "--check", check, code=None).returncode == OK,
                "it takes a check")
     back_up(cluster, folder)
+    wait_until(lambda: cluster.json("show", mark)["state"] == "held", "it is whole")
+    cluster.gateways[0].kill()
+    wait_until(lambda: cluster.tickrec("rerun", mark, "--check", check, code=None).returncode == OK,
+               "it takes a check with no gateway")
 
 
 def test_a_backup_owns_up_to_a_mark_that_only_silent_recorders_know(make_cluster, folder):
