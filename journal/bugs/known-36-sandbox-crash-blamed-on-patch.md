@@ -11,7 +11,7 @@ Kind: wrong answers. State: fixed.
 
 **Not chosen.** Trapping those calls in the game's process. That kills a thread which has blocked all signals, as a library's often has.
 
-**What stays.** A crash in a step that the live room did not finish is `crashed`, since a game may log as it dies (crash-that-logs-called-inconclusive). Such a crash in an earlier step is `inconclusive`. A stop in a later step than the refusal is still `crashed`. So is one in a scope, if the call is not listed or a container's own seccomp supervisor leaves tickrec none.
+**What stays.** A crash in a step that the live room did not finish is `crashed`, since a game may log as it dies (crash-that-logs-called-inconclusive). In an earlier step, [it depends on the call](syslog-hides-a-crash.md). A stop in a later step than the refusal is still `crashed`. So is one in a scope, if the call is not listed or a container's own seccomp supervisor leaves tickrec none.
 
 **Cost.** Each such call waits for the parent.
 

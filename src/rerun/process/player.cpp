@@ -11,6 +11,7 @@
 #include "base/files.hpp"
 #include "base/limits.hpp"
 #include "base/text.hpp"
+#include "game/elf/file.hpp"
 #include "rerun/process/child.hpp"
 
 namespace tickrec::rerun {
@@ -180,7 +181,12 @@ std::string Player::how_it_ended() {
 // A game that has outlived the same refusal before does not stop for it.
 void Player::throw_if_refused_in(Step step) const {
   if (!options_.is_patch || !thread_limit_) return;
-  if (const auto call = thread_limit_->first_refused_in(step)) throw RefusedCall(*call);
+  const auto makes_sockets = [this] {
+    const elf::File library(read_to_end(read_only(library_.get()).get()));
+    return std::ranges::count(library.imports(), "socket", &elf::Import::name) > 0;
+  };
+  if (const auto call = thread_limit_->first_refused_in(step, makes_sockets))
+    throw RefusedCall(*call);
 }
 
 Answer Player::receive(std::string_view occasion) {

@@ -51,6 +51,11 @@ Fd receive_descriptor(int socket) {
   return Fd(fd);
 }
 
+bool is_as_syslogs(const seccomp_data& call) {
+  return call.nr == SYS_socket && static_cast<int>(call.args[0]) == AF_UNIX &&
+         static_cast<int>(call.args[1]) == (SOCK_DGRAM | SOCK_CLOEXEC);
+}
+
 bool has_room_for_a_thread(pid_t pid) {
   constexpr unsigned kLinksOfAnEmptyFolder = 2;
   struct stat threads{};
@@ -84,10 +89,12 @@ ThreadLimit::ThreadLimit(Fd socket, pid_t pid)
 
 ThreadLimit::~ThreadLimit() { eventfd_write(ending_.get(), 1); }
 
-std::optional<std::string> ThreadLimit::first_refused_in(Step step) const {
+std::optional<std::string> ThreadLimit::first_refused_in(
+    Step step, const std::function<bool()>& makes_sockets) const {
   const std::scoped_lock lock(mutex_);
-  for (const auto& [call, first] : first_refusals_) {
-    if (first != step) continue;
+  for (const auto& [refusal, first] : first_refusals_) {
+    const auto [call, is_for_a_log] = refusal;
+    if (first != step || (is_for_a_log && !makes_sockets())) continue;
     const std::unique_ptr<char, void (*)(void*)> name(
         seccomp_syscall_resolve_num_arch(SCMP_ARCH_NATIVE, call), std::free);
     if (name != nullptr) return name.get();
@@ -96,7 +103,7 @@ std::optional<std::string> ThreadLimit::first_refused_in(Step step) const {
 }
 
 // The game runs ahead of its answers, so only its memory tells which step it is in.
-void ThreadLimit::note_refusal(int call) {
+void ThreadLimit::note_refusal(int call, bool is_for_a_log) {
   uint64_t step = 0;
   const iovec here{&step, sizeof step};
   const iovec there{
@@ -104,7 +111,7 @@ void ThreadLimit::note_refusal(int call) {
       sizeof step};
   if (process_vm_readv(pid_, &here, 1, &there, 1, 0) != sizeof step) return;
   const std::scoped_lock lock(mutex_);
-  first_refusals_.emplace(call, Step(step));
+  first_refusals_.emplace(std::pair(call, is_for_a_log), Step(step));
 }
 
 void ThreadLimit::answer() {
@@ -120,7 +127,7 @@ void ThreadLimit::answer() {
     seccomp_notif_resp reply{.id = question.id, .error = -EAGAIN};
     if (question.data.nr != SYS_clone) {
       reply.error = -EPERM;
-      note_refusal(question.data.nr);
+      note_refusal(question.data.nr, is_as_syslogs(question.data));
     } else if (has_room_for_a_thread(pid_)) {
       reply = {.id = question.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
     }

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -30,18 +31,20 @@ class ThreadLimit {
   ThreadLimit(Fd socket, pid_t pid);
   ~ThreadLimit();
 
-  // The name of a call that was refused for the first time in that step.
-  std::optional<std::string> first_refused_in(Step step) const;
+  // The name of a call that was refused for the first time in that step. A socket such as syslog()
+  // makes counts only if the game `makes_sockets` itself, since that function tells of no failure.
+  std::optional<std::string> first_refused_in(Step step,
+                                              const std::function<bool()>& makes_sockets) const;
 
  private:
   void answer();
-  void note_refusal(int call);
+  void note_refusal(int call, bool is_for_a_log);
 
   const Fd socket_;
   const pid_t pid_;
   const Fd ending_;
   mutable std::mutex mutex_;
-  std::map<int, Step> first_refusals_;
+  std::map<std::pair<int, bool>, Step> first_refusals_;  // By those two.
   std::jthread thread_;
 };
 

@@ -115,8 +115,10 @@ def test_nor_on_a_session_that_does_not_say_what_its_room_allowed(shop):
 @pytest.mark.parametrize("call, words", [
     ("if (socket(AF_INET, SOCK_DGRAM, 0) < 0) abort();", "calls socket"),
     ("if (getpgrp() < 0) abort();", "calls getpgrp"),
-    ("tickrec::OutsideWorld outside; int ends[2]; if (pipe(ends) != 0) exit(1);", "calls pipe")],
-    ids=["socket", "other", "scope"])
+    ("tickrec::OutsideWorld outside; int ends[2]; if (pipe(ends) != 0) exit(1);", "calls pipe"),
+    ("tickrec::OutsideWorld outside;"
+     "if (socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0) < 0) abort();", "calls socket")],
+    ids=["socket", "other", "scope", "as_syslog"])
 def test_a_patch_that_stops_for_a_call_that_only_the_sandbox_refuses_does_not_crash(
         shop, call, words):
     game = world("int hp = 1;", "if (n == 80) { /* more */ }",
@@ -132,6 +134,12 @@ def test_one_that_logs_as_it_crashes_where_the_room_did_still_crashes(shop):
     original, patch = shop.build_all(game, edited(game, "hp = 2", "hp = 3"))
     file = shop.play(original, 100, crashes=True)
     assert shop.json("rerun", file, "--build", patch, code=None)["verdict"] == "crashed"
+
+
+def test_so_does_one_that_calls_syslog_as_it_crashes_in_another_step(shop):
+    game = world("int hp = 1;", 'if (n == 800) syslog(LOG_DEBUG, "fatal"), abort();',
+                 headers=["cstdlib", "syslog.h"])
+    assert shop.try_patch(game, "800", "80")["verdict"] == "crashed"
 
 
 def test_one_that_has_outlived_that_refusal_does(shop):
