@@ -8,6 +8,8 @@ namespace {
 
 // A thread that never waits gets well over a tenth of each second of steps.
 constexpr int kTimeoutsOfIdleSteps = 10;
+// A pause between matches may last a quarter of an hour. Its steps have little to do.
+constexpr int kTimeoutsOfAPause = 90;
 // In which a server may still be busy with earlier packets.
 constexpr uint64_t kStepsToSettle = 3;
 
@@ -53,16 +55,21 @@ std::optional<std::string> endless_work(const Occasion& occasion, const PatchedS
 std::optional<std::string> endless_wait(const Occasion& occasion, const PatchedStart& start,
                                         Step failure) {
   const os::Duration timeout = occasion.trial.player.step_timeout;
-  const auto asks_after = [&](const Snapshot& build, Step step, Step last) {
-    return play_on(
-        occasion, build, last, kTimeoutsOfIdleSteps * timeout, [&](const Replay& replay) {
-          return replay.exit() || (replay.step() > step && replay.answer().has_asked_for_input());
-        });
+  const auto asks_after = [&](const Snapshot& build, Step step, Step last, int timeouts) {
+    return play_on(occasion, build, last, timeouts * timeout, [&](const Replay& replay) {
+      return replay.exit() || (replay.step() > step && replay.answer().has_asked_for_input());
+    });
   };
   const Step first = start.original.step;
-  if (asks_after(start.patched, failure, occasion.trial.steps.last) ||
-      !asks_after(start.original, first + kStepsToSettle, first))
+  if (!asks_after(start.original, first + kStepsToSettle, first, kTimeoutsOfIdleSteps))
     return std::nullopt;
+  try {
+    if (asks_after(start.patched, failure, occasion.trial.steps.last, kTimeoutsOfAPause))
+      return std::nullopt;
+  } catch (const Stopped& stopped) {  // No other play need last until then.
+    return fmt::format("takes no more inputs after step {}, and then {}", failure,
+                       stopped.stop().how);
+  }
   return fmt::format("calls tickrec_take_input() no more after step {}", failure);
 }
 

@@ -88,8 +88,14 @@ def test_nor_does_an_endless_wait(desk, crash):
     desk.tickrec("batch", crash, "--build", patch, "--quick", code=CANNOT_BE_TESTED)
 
 
-def test_but_a_pause_between_matches_may(desk, crash):
-    pause = "{ static int has_paused; if (!has_paused++) sleep(15); }"
+def test_nor_does_a_wait_that_ends_in_the_crash(desk, crash):
+    patch = build(desk, edited(CRASHING, "++*partner;", "sleep(50), ++*partner;"))
+    desk.tickrec("batch", crash, "--build", patch, "--quick", code=CANNOT_BE_TESTED)
+
+
+@pytest.mark.parametrize("seconds", [15, 600])
+def test_but_a_pause_between_matches_may(desk, crash, seconds):
+    pause = f"{{ static int has_paused; if (!has_paused++) sleep({seconds}); }}"
     desk.tickrec("batch", crash, "--build", build(desk, edited(CRASHING, "++*partner;", pause)),
                  "--quick")
 
