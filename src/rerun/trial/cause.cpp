@@ -1,6 +1,7 @@
 #include "rerun/trial/cause.hpp"
 
 #include "rerun/trial/patch_run.hpp"
+#include "rerun/trial/patched_pair.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -43,6 +44,53 @@ std::optional<bool> passes_from(Recording& recording, const Trial& trial, Step s
   return report ? std::optional(!report->patched->first_failure()) : std::nullopt;
 }
 
+// Whether the failure is back if the patch plays from `start`, but leaves step `missed` to the
+// original's code. Only a graft can hand its world back.
+bool fails_without(Recording& recording, const Trial& trial, Step start, Step missed, Step failure,
+                   StageTimes& stage_times) {
+  Trial late = quietly(trial, {start, failure});
+  late.may_play_from_step_0 = false;
+  PatchRun run = run_patch(recording, late, stage_times);
+  if (!run.start || !run.start->has_recorded_world() || run.start->has_side_memory) return false;
+  PatchedStart& mixed = *run.start;
+  const Snapshot patch = mixed.patched;
+  const auto play = [&](Step last, const Snapshot& next_build) {
+    Replay replay(recording.session(), mixed.patched, {mixed.patched.step, failure},
+                  {.player = run.patch_player, .watch = true, .verify = false});
+    while (replay.step() < last) replay.advance();
+    mixed.patched = replay.snapshot();
+    mixed.patched.library = next_build.library;
+    mixed.patched.program = next_build.program;
+  };
+  try {
+    play(missed - 1, mixed.original);
+    play(missed, patch);
+  } catch (const Stopped&) {
+    return false;
+  } catch (const Unrecorded&) {
+    return false;
+  }
+  late.steps.first = missed;
+  mixed.original = recorded_at(recording, late.steps, late);
+  const Report report = play_patch_alone(recording, late, mixed, run.patch_player);
+  return !report.patched->stop && report.patched->first_failure() == failure;
+}
+
+// A fix may first meet harmless instances of its bug. Then one later change is needed, whatever the
+// others do. That is not so of a patch that gets past the failure since each change moves the dice.
+bool needs_one_change(Recording& recording, const Trial& trial, Step start, Step failure,
+                      StageTimes& stage_times) {
+  Step passes = start, fails = failure;  // If it takes over there.
+  while (fails - passes > 1) {
+    const Step middle = passes + (fails - passes) / 2;
+    const std::optional<bool> has_passed =
+        passes_from(recording, trial, middle, failure, stage_times);
+    if (!has_passed) return false;
+    (*has_passed ? passes : fails) = middle;
+  }
+  return fails_without(recording, trial, start, fails, failure, stage_times);
+}
+
 }  // namespace
 
 Mending mending_from(Recording& recording, const Trial& trial, Step start, Step failure,
@@ -51,8 +99,9 @@ Mending mending_from(Recording& recording, const Trial& trial, Step start, Step 
   if (!report) return Mending::kUnknown;
   if (report->patched->first_failure()) return Mending::kNone;
   if (report->first_departure() == failure) return Mending::kDirect;
-  return acts_on_the_cause(recording, trial, *report, failure, stage_times) ? Mending::kOfTheCause
-                                                                            : Mending::kMaybeLuck;
+  const bool is_of_the_cause = acts_on_the_cause(recording, trial, *report, failure, stage_times) ||
+                               needs_one_change(recording, trial, start, failure, stage_times);
+  return is_of_the_cause ? Mending::kOfTheCause : Mending::kMaybeLuck;
 }
 
 bool first_changes_the_failure(Recording& recording, const Trial& trial, const Report& report,

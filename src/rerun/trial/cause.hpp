@@ -11,7 +11,7 @@ enum class Mending : uint8_t {
   kUnknown,
   kNone,
   kMaybeLuck,
-  kOfTheCause,  // As acts_on_the_cause() has it.
+  kOfTheCause,  // As acts_on_the_cause() has it, or one change alone is needed.
   kDirect,      // It changes nothing before that step.
 };
 // How the patch gets past a later failure if it takes over at `start`, after the one before.

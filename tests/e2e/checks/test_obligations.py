@@ -130,6 +130,27 @@ def test_nor_is_one_that_moves_the_dice_past_a_rare_marked_failure(shop, rocket)
     assert f"marked one of step {rocket} may be another bug" in lucky["reason"]
 
 
+def test_a_fix_may_meet_harmless_instances_of_its_bug_between_two_failures(shop):
+    """A shield that never drops does no harm unless its owner is hit."""
+    game = world("int harm = 0, dice = 0; bool is_stuck[3] = {};", """
+        harm = 0;
+        for (const auto& action : actions) {
+          bool& is_shielded = is_stuck[action.client];
+          if (tickrec::data_of(action) == "shield") is_shielded = true;
+          else harm |= std::exchange(is_shielded, false) /* other bug */;
+        }""", headers=["utility"])
+    actions = [(425, INPUT, 1, "shield"), (435, INPUT, 1, "hit"), (600, INPUT, 2, "shield"),
+               (700, INPUT, 1, "shield"), (853, INPUT, 1, "hit")]
+    fix = "is_shielded = true", "is_shielded = false"
+    check = *shop.check(NO_HARM), "--from", 0
+    assert verdicts_of(shop, game, [fix], 870, actions, *check) == ["proved"]
+
+    # Here the marked failure is of another bug, which the patch misses as each shield moves dice.
+    game = edited(game, "/* other bug */", "&& n < 550 || (n > 800 && dice == 0)")
+    assert verdicts_of(shop, game, [(fix[0], "dice += n > 550")], 870, actions,
+                       *check) == ["inconclusive"]
+
+
 def test_rising_ids_are_no_stamps(shop):
     game = world("int harm = 0; std::vector<int> open = std::vector<int>(30);", """
         for (const auto& action : actions) {
