@@ -1,5 +1,5 @@
 # Three regressions of the fixes to verdicts
-Kind: wrong answers. State: partly fixed.
+Kind: wrong answers. State: fixed.
 
 **Found by** a model tester (confirmation-blames-graft and renewed-ids-fail-true-fix), and by a test of `rebase`.
 
@@ -9,7 +9,7 @@ Kind: wrong answers. State: partly fixed.
 
 **Fix.** Only the patch's own library can overturn the window. A number is a stamp only if the game also ignores an older one that it has never had. `sysinfo`, `mlock` and `shmget` are no longer noted.
 
-**What stays.** If that function has kept an `exception_ptr`, neither library's world can be compared, and the patch is `inconclusive`. `tests/e2e/checks/test_open_luck.py` has an expected failure.
+A function that had kept an `exception_ptr` stayed `inconclusive` at first. The header of a thrown object has the unwinder's notes on the code that caught it, which any edit moves. Each throw writes them anew, so they are no longer compared.
 
 **Cost.** A patch that differs before the window plays from step 0 twice.
 

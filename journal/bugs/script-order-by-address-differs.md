@@ -1,5 +1,5 @@
 # A harmless edit to a script differs if the script goes by a table's order
-Kind: verdict. State: open.
+Kind: verdict. State: partly fixed.
 
 **Found by** a model that read the code, the manual or the journal. Another wrote its test.
 
@@ -7,6 +7,13 @@ Kind: verdict. State: open.
 
 **Cause.** The verdict is [confirmed in the patch's own room](graft-is-not-confirmed.md). There the keys have other addresses, and so another order. A live room of the patch would differ too.
 
-**Fix.** None is known: it is [an order by address](unmeant-differences.md). `--from` with the window's first step gives the old answer.
+**Fix.** If the patch changes only scripts, and its own room differs or has unexplained bytes, the session is played once more from a swap in step 0, which keeps the recorded addresses.
+That swap must give the values of the patch's own step 0, and the same order in each table whose keys are all numbers. If this play bears the window out, the verdict stands, and a line of "Not compared" names the step that the addresses change.
 
-**Test.** Expected to fail, in `tests/e2e/patch/test_open_verdicts.py`: `test_nor_is_a_scripts_order_that_goes_by_addresses`.
+**Not chosen.** Playing only from that swap. It would miss what a changed constructor or set-up function leaves behind the values, such as a capacity or a table's order.
+
+**What stays.** A patch that edits such a script and also the C or C++ code still "Differs". So does one to a script that is first loaded after step 0.
+
+**Cost.** An edit to a script that differs only before the window plays from step 0 twice.
+
+**Test.** In `tests/e2e/patch/test_scripts.py`: `test_an_order_that_goes_by_addresses_does_not_make_any_edit_differ`, and the two after it for what must still differ.

@@ -75,6 +75,18 @@ std::vector<PieceId> Changes::set_up_functions() const {
   return functions;
 }
 
+bool Changes::are_only_to_assets() const {
+  const auto is_assets = [](const elf::Symbol* one) {
+    return one->name.starts_with("tickrec_asset");
+  };
+  for (PieceId id = 0; id < patch_.piece_count(); ++id) {
+    if (placement_.is_changed(id) && patch_.region(id) != Region::kFrames &&
+        !is_runtimes(patch_, id) && std::ranges::none_of(patch_.symbols_of(id), is_assets))
+      return false;
+  }
+  return true;
+}
+
 bool Changes::may_affect_step_0() const {
   if (are_none_) return false;
   if (patch_.program().definition().owns_its_memory || placement_.is_changed(*definition_) ||

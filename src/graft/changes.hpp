@@ -11,6 +11,7 @@ class Changes {
   explicit Changes(const Placement& placement);
 
   bool are_none() const { return are_none_; }
+  bool are_only_to_assets() const;
   // Whether it is changed, or calls, names or reads what is. It does not look behind variables or
   // tables of functions, since what those lead to runs at other times.
   bool affect(PieceId id) const { return is_affected_[id]; }

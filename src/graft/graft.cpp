@@ -5,6 +5,7 @@
 
 #include "graft/addresses.hpp"
 #include "graft/globals.hpp"
+#include "graft/initialisers.hpp"
 #include "graft/layouts.hpp"
 #include "graft/numbered_statics.hpp"
 #include "graft/parked.hpp"
@@ -60,10 +61,12 @@ struct Graft::Parts {
   Build recorded;
   std::optional<Patch> patch;
   std::optional<Placement> placement;
+  std::optional<Changes> changes;
   Findings findings;
   Ranges near_a_change;
   bool changes_anything = true;
   bool may_change_step_0 = true;
+  bool changes_only_assets = false;
   Bytes library, load_probe;
 };
 
@@ -91,19 +94,20 @@ Graft::Parts::Parts(const types::Program& recorded_program, const types::Program
   recorded_types.get();
 
   placement.emplace(recorded, *patch, options.moves_all_code);
-  const Changes changes(*placement);
-  changes_anything = !changes.are_none() || options.moves_all_code;
-  may_change_step_0 = changes.may_affect_step_0();
-  check_globals(*placement, changes, options.afresh, findings);
+  changes.emplace(*placement);
+  changes_anything = !changes->are_none() || options.moves_all_code;
+  may_change_step_0 = changes->may_affect_step_0();
+  changes_only_assets = changes->are_only_to_assets();
+  check_globals(*placement, *changes, options.afresh, findings);
   // With the same code and constants, other names for the same bytes make no difference.
   if (changes_anything) {
     check_layouts(*placement, findings);
     check_numbered_statics(*placement, findings);
-    check_table_orders(*placement, changes, findings);
-    near_a_change = variables_near_a_change(*placement, changes);
+    check_table_orders(*placement, *changes, findings);
+    near_a_change = variables_near_a_change(*placement, *changes);
     find_retired_symbols(*placement, findings);
     find_changed_coroutines(*placement, findings);
-    if (patched.definition().owns_its_memory) load_probe = changes.recorded_with_traps();
+    if (patched.definition().owns_its_memory) load_probe = changes->recorded_with_traps();
   }
   findings.obstacles = in_order(std::move(findings.obstacles));
   try {
@@ -133,6 +137,7 @@ bool Graft::depends_on_world() const { return parts_->placement && parts_->chang
 const Bytes& Graft::library() const { return parts_->library; }
 const Bytes& Graft::load_probe() const { return parts_->load_probe; }
 bool Graft::may_change_step_0() const { return parts_->may_change_step_0; }
+bool Graft::changes_only_assets() const { return parts_->changes_only_assets; }
 const std::vector<std::string>& Graft::new_globals() const { return parts_->findings.new_globals; }
 
 std::map<uint64_t, uint64_t> Graft::side_memory() const {
@@ -143,6 +148,10 @@ std::map<uint64_t, uint64_t> Graft::side_memory() const {
 
 bool Graft::is_near_a_change(const elf::Symbol& variable) const {
   return parts_->near_a_change.overlaps(variable.address);
+}
+
+bool Graft::may_change_initialiser(const elf::Symbol& guard) const {
+  return graft::may_change_initialiser(*parts_->placement, *parts_->changes, guard);
 }
 
 std::vector<Obstacle> Graft::obstacles_in(BytesView world) const {

@@ -46,6 +46,7 @@ class Graft {
   // Whether the constructors or create() can reach anything that the patch changes. If so, the
   // caller must have library() make step 0, and report other_set_up() unless it has the live hash.
   bool may_change_step_0() const;
+  bool changes_only_assets() const;
   // Empty unless an engine that owns its memory is changed. It is the recorded library, but crashes
   // in any code that the patch changes. The caller must have it load the world, and report
   // other_load() if it cannot.
@@ -53,6 +54,8 @@ class Graft {
   // Whether a function that names this variable of the recorded build uses anything that the patch
   // changes, or is called by a changed one.
   bool is_near_a_change(const elf::Symbol& variable) const;
+  // Whether it may change what runs under that guard of a function's static.
+  bool may_change_initialiser(const elf::Symbol& guard) const;
   // The paths of the globals in side memory. That is outside the world, so it is not hashed, and
   // each new process has their first values.
   const std::vector<std::string>& new_globals() const;

@@ -1,7 +1,9 @@
 #include "rerun/trial/confirmation.hpp"
 
 #include "base/text.hpp"
+#include "rerun/trial/graft_method.hpp"
 #include "rerun/trial/own_world_methods.hpp"
+#include "rerun/trial/side_by_side.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -42,10 +44,31 @@ bool bears_out(const Report& own, const Report& window) {
   return own.verdict() == window.verdict() && own.first_departure() == window.first_departure();
 }
 
+// Loading any other text leaves Lua with other addresses and another pace of its collector, which
+// show in a table whose keys are objects or are weak. That is all that set-up has changed if a swap
+// in step 0 gives what the patch's own room has. Gives the play from that swap.
+std::optional<Report> play_swap_from_step_0(Occasion& occasion, const PatchedStart& own) {
+  std::optional<PatchedStart> swapped = start_by_graft(occasion);
+  const std::optional<Snapshot> opened =
+      open_room(own.patched.library, occasion.recording, occasion.patch_player).get();
+  if (!swapped || !opened ||
+      !have_same_values(swapped->patched.view(), {*occasion.patched, opened->world->view()},
+                        {.ignored_paths = occasion.trial.ignored_paths, .minds_orders = true}))
+    return std::nullopt;
+  return run_from(occasion, *std::move(swapped)).report;
+}
+
+bool may_come_of_addresses(const Report& own, const PatchRun& window) {
+  return window.start->changes_only_scripts && has_no_difference(window.report) && !own.cut_short &&
+         (own.doubt ? own.doubt->kind == Doubt::Kind::kUnexplainedBytes
+                    : own.verdict() == kDiffers) &&
+         own.patched->first_failure() == window.report.patched->first_failure();
+}
+
 // The grafted library is the patch's code at the recorded addresses, so its worlds can be compared
 // by their hashes. But its constants lie elsewhere, so only the patch's own library can show a
 // difference or a stop.
-Report play_own_room(Recording& recording, const Trial& whole, const PatchRun& window) {
+Report play_own_room(Recording& recording, const Trial& whole, PatchRun& window) {
   Occasion occasion(recording, whole);
   PatchedStart own = start_from_step_0(occasion).value();
   const PatchedStart& taken = window.start.value();
@@ -57,7 +80,16 @@ Report play_own_room(Recording& recording, const Trial& whole, const PatchRun& w
     Report report = run_from(occasion, std::move(grafted)).report;
     if (!report.subject().stop && bears_out(report, window.report)) return report;
   }
-  return run_from(occasion, std::move(own)).report;
+  Report report = run_from(occasion, own).report;
+  if (!may_come_of_addresses(report, window)) return report;
+  std::optional<Report> swapped = play_swap_from_step_0(occasion, own);
+  if (!swapped || !bears_out(*swapped, window.report)) return report;
+  window.report.not_compared.push_back(
+      fmt::format("what goes by Lua's addresses or its collector. Loading the edited script moves "
+                  "those, which shows in step {}",
+                  report.possible_difference ? report.possible_difference->step
+                                             : report.first_difference.value().step));
+  return *std::move(swapped);
 }
 
 Report unconfirmed(Report window, std::string_view why) {

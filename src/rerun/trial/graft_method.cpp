@@ -205,6 +205,7 @@ std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion)
 
   if (swapped) {
     start.method = Method::kScriptSwap;
+    start.changes_only_scripts = graft->changes_only_assets();
     start.patched = std::move(swapped->snapshot);
     start.comparing.had_same_bytes = false;
     start.comparing.had_scripts_swapped = base.world == occasion.recorded.world;
@@ -219,7 +220,8 @@ std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion)
   start.side_memory = graft->side_memory();
   const GraftedPatch patch{
       [&occasion, grafted](const Snapshot& world) { return take_over(world, grafted, occasion); },
-      [graft](const elf::Symbol& variable) { return graft->is_near_a_change(variable); }};
+      [graft](const elf::Symbol& variable) { return graft->is_near_a_change(variable); },
+      [graft](const elf::Symbol& guard) { return graft->may_change_initialiser(guard); }};
   start.obstacles_behind = [&occasion, graft, patch, step_0,
                             program = base.program](const Report& report) {
     return obstacles_behind(report, *graft, patch, step_0, occasion);

@@ -254,6 +254,15 @@ class LateSetUp {
     if (untried_.empty()) return;
     Statics tables = untried_;
     remove_from(tables, state);
+    // The lost step may have had other inputs, for which a changed initialiser gives another value.
+    const Statics changed = take_out(untried_, [this](const Static& one) {
+      return is_strict_ && types::is_guard(*one.symbol) &&
+             patch_.may_change_initialiser(*one.symbol);
+    });
+    if (!changed.empty() && !trial_.first_step_is_chosen) {
+      untried_ = changed;
+      return;
+    }
     play_first_writes(emptied(tables), window.step(), false, tables,
                       [&](const Snapshot& before, Replay& after, Statics filled) {
                         try_step(before, after, filled);

@@ -11,6 +11,8 @@ struct GraftedPatch {
   std::function<std::optional<Snapshot>(const Snapshot&)> take_over;
   // Whether code that the patch changes uses this variable of the recorded build.
   std::function<bool(const elf::Symbol&)> is_near_a_change;
+  // Whether it may change what runs under this guard of a function's static.
+  std::function<bool(const elf::Symbol&)> may_change_initialiser;
   std::optional<Snapshot> step_0;  // The recorded build's, if it has been made already.
 };
 

@@ -22,6 +22,7 @@ struct PatchedStart {
   std::function<std::vector<Obstacle>(const Report&)> obstacles_behind;
   // A graft that opens a room of its own. The same hash then means the same world.
   bool has_recorded_addresses = false;
+  bool changes_only_scripts = false;
 
   // Whether the original must play too, since the log does not say in which step it decodes what.
   bool decodes_inputs() const;

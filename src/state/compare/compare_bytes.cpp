@@ -54,6 +54,18 @@ bool starts_changed_frame(Walk& walk, uint64_t word) {
   return code != nullptr && code->address == word && walk.builds.changes_coroutine(*code);
 }
 
+// Whether the original's byte is one of the unwinder's notes, in the header of a thrown object, on
+// the code that has caught it. Each throw writes them anew. The offsets are libstdc++'s.
+bool is_unwinders_note(TypedWorld& world, uint64_t address) {
+  constexpr uint64_t kGnuCxx = 0x474e5543432b2b00;
+  constexpr uint64_t kHandler = 60, kAdjustedPointer = 88, kClass = 96, kPrivate = 112, kEnd = 128;
+  const std::optional<Block> block = world.blocks().target_of(address);
+  if (!block || block->size < kEnd || (world.read(block->payload + kClass) | 1) != (kGnuCxx | 1))
+    return false;
+  const uint64_t offset = address - block->payload;
+  return (offset >= kHandler && offset < kAdjustedPointer) || (offset >= kPrivate && offset < kEnd);
+}
+
 class ByteComparer {
  public:
   ByteComparer(Walk& walk, const Part& part) : walk_(walk), part_(part) {}
@@ -183,6 +195,9 @@ class ByteComparer {
                                     ? 0
                                     : std::countr_zero(words[kOriginal] ^ words[kPatched]) / 8;
     if (is_typed(address + first_byte)) return;
+    if (words[kOriginal] != words[kPatched] &&
+        is_unwinders_note(walk_.worlds[kOriginal], address + first_byte))
+      return;
     const int64_t first_index = std::max<int64_t>(walk_.graph.route(walk_.id()).first_index, 0);
     {
       const Walk::Within word(walk_, PathPart{.index = first_index + static_cast<int64_t>(offset)});

@@ -7,7 +7,6 @@
 #include "state/compare/guessed_globals.hpp"
 #include "state/compare/walk.hpp"
 #include "state/types/elements.hpp"
-#include "state/types/moved_variables.hpp"
 #include "state/types/number.hpp"
 #include "state/types/pools.hpp"
 
@@ -174,41 +173,6 @@ bool compare_as_deque_iterator(Walk& walk, const Match& match, Both<uint64_t> at
   return true;
 }
 
-constexpr const char* kMayHaveMoved = "only its name shows that the patch has moved it there";
-
-// What the patch moves between the root and the globals, or from one global into another.
-void compare_moved_globals(Walk& walk, const Match* root, Both<uint64_t> roots) {
-  if (std::ranges::all_of(kSides,
-                          [&](Side side) { return walk.builds.lone_globals(side).empty(); }))
-    return;
-  Both<std::vector<Variable>> lone;
-  Both<size_t> in_root{};
-  for (const Side side : kSides) {
-    if (root != nullptr && root->is_compatible) lone[side] = lone_variables(*root, side);
-    for (Field& field : lone[side]) field.offset += roots[side];
-    in_root[side] = lone[side].size();
-    for (const elf::Symbol* global : walk.builds.lone_globals(side)) {
-      const Catalogue::Global* const declared = walk.builds.types(side).global(*global);
-      if (declared != nullptr && !declared->is_const && !is_tools_own(*global))
-        add_with_parts({{path_name(*global), global->address, declared->type}}, lone[side]);
-    }
-  }
-  for (const Both<const Field*>& pair : pair_by_name(lone)) {
-    const auto is_in_root = [&](Side side) {
-      return pair[side] < lone[side].data() + in_root[side];
-    };
-    const Match& match = walk.builds.match(*pair[kOriginal]->type, *pair[kPatched]->type);
-    if (std::ranges::all_of(kSides, is_in_root) || !match.is_compatible) continue;
-    const Walk::Within guessed(walk, kMayHaveMoved);
-    const Walk::Within within(walk, PathPart{pair[kOriginal]->name});
-    walk.leads_to({Form::kValues,
-                   Standing::kDoubtful,
-                   &match,
-                   {pair[kOriginal]->offset, pair[kPatched]->offset}},
-                  Stage::kOwned, true);
-  }
-}
-
 void compare_struct(Walk& walk, const Match& match, Both<uint64_t> at, bool is_slot = false) {
   if (compare_as_deque_iterator(walk, match, at)) return;
   const bool hides_change = hides_changed_type(walk, match, at[kOriginal]);
@@ -229,6 +193,7 @@ void compare_struct(Walk& walk, const Match& match, Both<uint64_t> at, bool is_s
     const Walk::Within field(walk, PathPart{member.fields[kOriginal]->name});
     compare_embedded(walk, *member.match, member_at(member, at), !is_large(match));
   }
+  if (!match.same_bytes) walk.moved.compare_fields(match, at);
   if (!match.original().is_partial) return;
   if (match.same_bytes) return compare_padding(walk, match, at);
   walk.is_unsettled("the patch changes its type, of which not every member is known",
@@ -500,7 +465,7 @@ void compare_roots(Walk& walk) {
   };
   const bool has_root = is_typed && roots[kOriginal] >= headers[kOriginal].heap_begin &&
                         holds_it(kOriginal) && holds_it(kPatched);
-  compare_moved_globals(walk, has_root ? match : nullptr, roots);
+  walk.moved.compare_globals(has_root ? match : nullptr, roots);
   if (has_root) {
     walk.leads_to({.form = Form::kValues, .match = match, .at = roots}, Stage::kOwned, true);
     if (!owns_its_memory && match->is_compatible && match->original().kind == Kind::kStruct)

@@ -46,7 +46,7 @@ class WorldComparer {
         ignored_(options.ignored_paths),
         word_comparison_(builds_, worlds),
         walk_(builds_, worlds, ignored_, options.had_same_bytes),
-        lua_(walk_, options.had_scripts_swapped),
+        lua_(walk_, options),
         threads_(walk_),
         unreached_(walk_, options.has_side_memory),
         compares_unreached_(std::ranges::count(options.ignored_paths, kUnreachedPath) == 0),
@@ -106,6 +106,7 @@ class WorldComparer {
           "a script's {} is only in the original, and may have become the patch's {}",
           unpaired[kOriginal].front(), unpaired[kPatched].front());
     }
+    if (std::optional<std::string> moved = walk_.moved.uncompared()) return moved;
     return find_unlike_setting(walk_, lua_.states());
   }
 

@@ -63,6 +63,8 @@ struct ComparisonOptions {
   bool has_side_memory = false;  // The patch has globals outside its world, which may own blocks.
   // They had the same bytes until then, so a Lua function and its new body have one prototype.
   bool had_scripts_swapped = false;
+  // Also doubts a Lua table that `next` goes through in another order, unless an address decides.
+  bool minds_orders = false;
 };
 
 // Compares all the state of two worlds by value, step after step. They may be of different builds.

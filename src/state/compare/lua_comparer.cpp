@@ -24,7 +24,7 @@ constexpr const char* kMayBeAVersion = "it is another function, or another versi
 
 }  // namespace
 
-LuaComparer::LuaComparer(Walk& walk, bool had_scripts_swapped)
+LuaComparer::LuaComparer(Walk& walk, const ComparisonOptions& options)
     : walk_(walk),
       readers_(for_both([&](Side side) {
         return lua::Reader(walk.worlds[side], [&walk, side](uint64_t address, uint64_t size) {
@@ -33,8 +33,9 @@ LuaComparer::LuaComparer(Walk& walk, bool had_scripts_swapped)
         });
       })),
       unwatched_(walk.worlds[kOriginal]),
-      had_scripts_swapped_(had_scripts_swapped) {
-  if (had_scripts_swapped)
+      had_scripts_swapped_(options.had_scripts_swapped),
+      minds_orders_(options.minds_orders) {
+  if (had_scripts_swapped_)
     walk.is_luas_own = [this](uint64_t payload) { return is_luas_own(payload); };
 }
 
@@ -282,6 +283,7 @@ void LuaComparer::compare_table(Both<Value> tables) {
                   }));
   });
   compare_moved(lone_functions);
+  if (minds_orders_) compare_orders(tables);
   // Last, when other routes have shown which of the keys is which.
   if (has_namesakes) {
     walk_.leads_to(
@@ -291,6 +293,17 @@ void LuaComparer::compare_table(Both<Value> tables) {
   const Walk::Within meta(walk_, PathPart{"(metatable)"});
   compare_slot({tables[kOriginal], Value()},
                for_both([&](Side side) { return readers_[side].metatable(tables[side]); }));
+}
+
+// A string's hash is seeded with an address, so only numbers and booleans have an order of their
+// own.
+void LuaComparer::compare_orders(Both<Value> tables) {
+  const auto entries = for_both([&](Side side) { return readers_[side].entries(tables[side]); });
+  const auto is_plain = [](const lua::Entry& entry) { return entry.key.sort < Sort::kString; };
+  if (std::ranges::all_of(entries[kOriginal], is_plain) &&
+      !std::ranges::equal(entries[kOriginal], entries[kPatched], {}, &lua::Entry::key,
+                          &lua::Entry::key))
+    walk_.is_unsettled("its keys come in another order", [] { return Both<std::string>(); });
 }
 
 void LuaComparer::compare_namesakes(Both<Value> tables) {

@@ -16,7 +16,7 @@ namespace tickrec::types {
 // change of the program, until the original writes to it or to a table that holds it.
 class LuaComparer {
  public:
-  LuaComparer(Walk& walk, bool had_scripts_swapped);
+  LuaComparer(Walk& walk, const ComparisonOptions& options);
 
   // Before the walks of each step.
   void forget_step() { own_blocks_.clear(); }
@@ -58,6 +58,7 @@ class LuaComparer {
   template <typename Visit>
   void for_each_key(Both<lua::Value> tables, const Visit& visit);
   void compare_table(Both<lua::Value> tables);
+  void compare_orders(Both<lua::Value> tables);
   void compare_namesakes(Both<lua::Value> tables);
   void compare_entry(Both<lua::Value> tables, uint64_t print, const Both<lua::Entry>& pair);
   void compare_function(Both<lua::Value> functions);
@@ -94,6 +95,7 @@ class LuaComparer {
   Both<lua::Reader> readers_;
   const lua::Reader unwatched_;  // Of the original.
   const bool had_scripts_swapped_;
+  const bool minds_orders_;
   Both<std::set<uint64_t>> scripts_;   // The code of all functions, at the start.
   std::set<Both<uint64_t>> versions_;  // Of the functions that the patch edits.
   std::map<uint64_t, std::set<Both<uint64_t>>>

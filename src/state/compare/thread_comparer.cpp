@@ -3,9 +3,11 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/text.hpp"
 #include "game/runtime/instructions.hpp"
+#include "state/types/frame_tables.hpp"
 
 namespace tickrec::types {
 namespace {
@@ -21,6 +23,15 @@ uint64_t bits_of(const void* pointer) { return reinterpret_cast<uint64_t>(pointe
 // They restore all, whether or not the code that they have stopped has a use for them.
 bool only_saves_registers(std::string_view function) {
   return function == "tickrec_interrupted" || function == ingame::kSpinCounterSymbol;
+}
+
+std::string name_in_source(const Local& local) {
+  return local.name.substr(0, local.name.find('#'));
+}
+
+std::string_view thread_of(const Local& local) {
+  const std::string_view rest = std::string_view(local.key).substr(local.key.find('#'));
+  return rest.substr(0, rest.find(' '));
 }
 
 uint64_t mask_of(uint8_t bytes) {
@@ -58,6 +69,7 @@ void ThreadComparer::begin_step() {
     }
     locals_[side] = all_locals(world);
   }
+  pair_renamed_locals();
   // The words of any other are compared as those that have no name are.
   std::erase_if(locals_[kOriginal], [&](const Local& local) {
     return !liveness_->may_have_set(local.frame, local.address, local.type->size);
@@ -69,6 +81,73 @@ void ThreadComparer::begin_step() {
   }
   patched_locals_.clear();
   for (const Local& local : locals_[kPatched]) patched_locals_[local.key] = &local;
+}
+
+// Gives the patch's the key and the name of the original's. A local that only one build has is
+// known by its last name, or else by its order among such locals of its thread and its type.
+void ThreadComparer::pair_renamed_locals() {
+  guessed_keys_.clear();
+  lone_locals_ = {};
+  unpaired_local_.reset();
+  auto lone = for_both([&](Side side) {
+    std::set<std::string_view> others;
+    for (const Local& other : locals_[1 - side]) others.insert(other.key);
+    std::vector<Local*> found;
+    for (Local& local : locals_[side]) {
+      FrameLiveness& liveness = side == kOriginal ? *liveness_ : *patched_liveness_;
+      if (!others.contains(local.key) &&
+          liveness.may_have_set(local.frame, local.address, local.type->size))
+        found.push_back(&local);
+    }
+    return found;
+  });
+  const auto pair_by = [&](const auto& sort_of) {
+    std::map<std::string, Both<std::vector<Local*>>> sorts;
+    for (const Side side : kSides) {
+      for (Local* local : std::exchange(lone[side], {}))
+        sorts[sort_of(*local)][side].push_back(local);
+    }
+    for (const auto& [sort, locals] : sorts) {
+      const bool are_pairs = locals[kOriginal].size() == locals[kPatched].size();
+      for (size_t index = 0; are_pairs && index < locals[kOriginal].size(); ++index) {
+        guessed_keys_.insert(locals[kPatched][index]->key = locals[kOriginal][index]->key);
+        locals[kPatched][index]->name = locals[kOriginal][index]->name;
+      }
+      for (const Side side : kSides) {
+        if (!are_pairs) std::ranges::copy(locals[side], std::back_inserter(lone[side]));
+      }
+    }
+  };
+  pair_by([](const Local& local) {
+    return fmt::format("{} {}", thread_of(local), last_name(name_in_source(local)));
+  });
+  // A compiler may give a place to a variable in only one build.
+  for (const Side side : kSides) {
+    const Side other = side == kOriginal ? kPatched : kOriginal;
+    const FrameTables& tables = *walk_.builds.types(other).frames();
+    std::erase_if(lone[side], [&](const Local* local) {
+      return std::ranges::any_of(threads_[other], [&](const Parked& thread) {
+        return std::ranges::any_of(thread.frames, [&](const Frame& frame) {
+          return !is_runtimes(walk_.builds.program(other), frame) &&
+                 tables.has_variable(frame.instruction, name_in_source(*local));
+        });
+      });
+    });
+  }
+  const auto thread_and_type = [](const Local& local) {
+    return fmt::format("{} {}", thread_of(local),
+                       local.type->is_number() ? "" : types::describe(*local.type));
+  };
+  pair_by(thread_and_type);
+  for (const Side side : kSides) {
+    for (const Local* local : lone[side]) {
+      lone_locals_[side].push_back({{name_in_source(*local), local->address, local->type}});
+      if (side == kOriginal && std::ranges::any_of(lone[kPatched], [&](const Local* other) {
+            return thread_and_type(*other) == thread_and_type(*local);
+          }))
+        unpaired_local_ = local->name;
+    }
+  }
 }
 
 void ThreadComparer::compare() {
@@ -86,6 +165,11 @@ void ThreadComparer::compare() {
   }
   for (size_t index = 0; index < numbers[kOriginal].size(); ++index)
     compare({&threads_[kOriginal][index], &threads_[kPatched][index]});
+  walk_.moved.compare_locals(lone_locals_);
+  if (!unpaired_local_ || !is_last_step_) return;
+  const Walk::Within within(walk_, PathPart{*unpaired_local_});
+  walk_.is_unsettled("the patch may have renamed it, and nothing shows to what",
+                     [] { return Both<std::string>(); });
 }
 
 void ThreadComparer::compare(Both<const Parked*> threads) {
@@ -321,6 +405,9 @@ bool ThreadComparer::is_same_place(Both<uint64_t> words) {
 
 void ThreadComparer::compare_local(const Both<Local>& locals) {
   const Walk::Within within(walk_, PathPart{locals[kOriginal].name});
+  const Walk::Within guessed(walk_, guessed_keys_.contains(locals[kOriginal].key)
+                                        ? "it may be another variable, or have been renamed"
+                                        : nullptr);
   const Match& match = walk_.builds.match(*locals[kOriginal].type, *locals[kPatched].type);
   const Both<uint64_t> at{locals[kOriginal].address, locals[kPatched].address};
   walk_.leads_to({.form = Part::Form::kSlice, .match = &match, .at = at}, Walk::Stage::kOwned,
@@ -359,8 +446,12 @@ const Local* ThreadComparer::local_at(Side side, uint64_t address) const {
 
 // One that leads to no variable was left by a call that has returned.
 void ThreadComparer::compare_pointers_to_stacks(Both<uint64_t> values) {
-  if (values[kOriginal] == values[kPatched]) return;
+  const bool are_equal = values[kOriginal] == values[kPatched];
+  if (are_equal && walk_.builds.has_same_addresses()) return;
   walk_.graph.reads(ingame::kThreadStacksAddress, 1);
+  if (are_equal && std::ranges::any_of(
+                       kSides, [&](Side side) { return local_at(side, values[side]) == nullptr; }))
+    return;
   auto texts = for_both([&](Side side) {
     const Local* const local = local_at(side, values[side]);
     if (local == nullptr) return std::string("a place on a stack");

@@ -28,6 +28,7 @@ class ThreadComparer {
   };
   using Frames = Both<const std::vector<Frame>*>;
 
+  void pair_renamed_locals();
   void compare(Both<const Parked*> threads);
   bool compare_places(Both<const Parked*> threads);
   void compare_frame(const Frames& frames, Both<size_t> index, bool is_interrupted);
@@ -50,8 +51,11 @@ class ThreadComparer {
   Both<std::vector<Parked>> threads_;
   Both<std::vector<Local>> locals_;  // Those that both have.
   std::map<std::string, const Local*> patched_locals_;
-  std::string thread_name_;  // Of the one that is being compared.
-  size_t wait_digest_ = 0;   // The same. It changes whenever that thread has run.
+  std::set<std::string> guessed_keys_;         // Of those that the patch seems to rename or retype.
+  Both<std::vector<Variable>> lone_locals_;    // The other build has none that could be them.
+  std::optional<std::string> unpaired_local_;  // It has several.
+  std::string thread_name_;                    // Of the one that is being compared.
+  size_t wait_digest_ = 0;                     // The same. It changes whenever that thread has run.
   // By call and address: that digest, and both values, when a temporary there first differed.
   std::map<std::pair<uint64_t, uint64_t>, std::pair<size_t, Both<uint64_t>>> unequal_temporaries_;
   bool is_last_step_ = false;

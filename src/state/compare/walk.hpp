@@ -8,6 +8,7 @@
 #include "state/compare/build_pair.hpp"
 #include "state/compare/findings.hpp"
 #include "state/compare/late_constants.hpp"
+#include "state/compare/moved_state.hpp"
 #include "state/compare/part_graph.hpp"
 #include "state/types/address_namer.hpp"
 #include "state/types/typed_world.hpp"
@@ -48,6 +49,7 @@ class Walk {
   Both<TypedWorld> worlds;
   PartGraph graph;
   LateConstants late_constants;
+  MovedState moved{*this};
   std::set<Both<uint64_t>> constant_bytes;  // Where constant strings and vectors keep theirs.
   // By the original's address, the patch's for what plain pointers alone have held in both worlds.
   std::unordered_map<uint64_t, uint64_t> plainly_held;

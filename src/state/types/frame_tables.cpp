@@ -87,6 +87,9 @@ class VariableReader {
     });
     const uint64_t reached = line ? *line : own_line();
     for_each_child(scope, [&](Dwarf_Die child) {
+      if (tag_of(child) == DW_TAG_formal_parameter ||
+          (tag_of(child) == DW_TAG_variable && !is_static(child)))
+        names.insert(std::string(function) + "::" + std::string(name_of(child)));
       const bool is_declared = reached == 0 || number_of(child, DW_AT_decl_line) < reached;
       if (tag_of(child) == DW_TAG_formal_parameter ||
           (tag_of(child) == DW_TAG_variable && is_declared))
@@ -96,8 +99,14 @@ class VariableReader {
   }
 
   std::vector<FrameVariable> variables;
+  std::set<std::string> names;
 
  private:
+  bool is_static(Dwarf_Die variable) const {
+    const std::span<const Dwarf_Op> steps = location_of(variable, DW_AT_location, instruction_);
+    return steps.size() == 1 && (steps[0].atom == DW_OP_addr || steps[0].atom == DW_OP_addrx);
+  }
+
   uint64_t own_line() {
     Dwarf_Die unit;
     int line = 0;
@@ -178,8 +187,15 @@ const std::vector<FrameVariable>& FrameTables::variables_at(uint64_t instruction
     found.read(*function, "");
     reader_->finish();
     known->second.assign(found.variables.rbegin(), found.variables.rend());
+    names_[instruction] = std::move(found.names);
   }
   return known->second;
+}
+
+bool FrameTables::has_variable(uint64_t instruction, const std::string& name) const {
+  variables_at(instruction);
+  const std::lock_guard lock(mutex_);
+  return names_[instruction].contains(name);
 }
 
 }  // namespace tickrec::types

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <set>
 
 #include "state/types/type_reader.hpp"
 
@@ -40,6 +41,8 @@ class FrameTables {
   const FrameRule* rule_at(uint64_t instruction) const;
   // Those that have been declared by then, and lie whole in one place.
   const std::vector<FrameVariable>& variables_at(uint64_t instruction) const;
+  // Whether a local of that name is in scope there, even if it has no place.
+  bool has_variable(uint64_t instruction, const std::string& name) const;
 
  private:
   std::optional<Dwarf_Die> function_at(uint64_t instruction) const;
@@ -51,6 +54,7 @@ class FrameTables {
   mutable std::mutex mutex_;
   mutable std::unordered_map<uint64_t, std::optional<FrameRule>> rules_;
   mutable std::unordered_map<uint64_t, std::vector<FrameVariable>> variables_;
+  mutable std::unordered_map<uint64_t, std::set<std::string>> names_;
 };
 
 }  // namespace tickrec::types

@@ -12,16 +12,15 @@ Field within(const Field& outer, const Field& inner) {
   return {outer.name + "." + inner.name, outer.offset + inner.offset, inner.type};
 }
 
-std::string_view last_name(const Field& variable) {
-  std::string_view name = variable.name;
+}  // namespace
+
+std::string_view last_name(std::string_view name) {
   name.remove_prefix(name.find_last_of(".:") + 1);
   for (const std::string_view prefix : {"g_", "m_", "s_"}) {
     if (name.starts_with(prefix)) name.remove_prefix(prefix.size());
   }
   return name.substr(0, name.find_last_not_of('_') + 1);
 }
-
-}  // namespace
 
 void add_with_parts(const Variable& variable, std::vector<Variable>& all) {
   if (variable.name.empty() || all.size() >= kMostVariables) return;
@@ -56,15 +55,15 @@ std::string_view outermost_name(const Field& variable) {
   return std::string_view(variable.name).substr(0, variable.name.find('.'));
 }
 
-std::vector<Both<const Field*>> pair_by_name(const Both<std::vector<Variable>>& variables) {
+std::vector<Both<const Variable*>> pair_by_name(const Both<std::vector<Variable>>& variables) {
   std::map<std::string_view, Both<std::vector<const Variable*>>> by_name;
   for (const Side side : kSides) {
-    for (const Variable& one : variables[side]) by_name[last_name(one)][side].push_back(&one);
+    for (const Variable& one : variables[side]) by_name[last_name(one.name)][side].push_back(&one);
   }
-  std::vector<Both<const Field*>> pairs;
+  std::vector<Both<const Variable*>> pairs;
   for (const Variable& ours : variables[kOriginal]) {
-    const auto& [own, others] = by_name[last_name(ours)];
-    const auto holds_it = [&](const Both<const Field*>& pair) {
+    const auto& [own, others] = by_name[last_name(ours.name)];
+    const auto holds_it = [&](const Both<const Variable*>& pair) {
       return ours.name.starts_with(pair[kOriginal]->name + ".");
     };
     if (own.size() == 1 && others.size() == 1 && !(ours.is_part && others.front()->is_part) &&

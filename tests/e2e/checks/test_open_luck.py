@@ -43,12 +43,3 @@ def test_a_marked_failure_among_many_of_another_bug_is_not_proved_by_luck(shop):
         if (n == 410) harm = !dice;""")
     assert verdicts_of(shop, game, [("harm = 1;", "++dice;")], 430, [], *shop.check(NO_HARM),
                        "--from", 0) == ["inconclusive"]
-
-
-def test_a_harmless_patch_is_confirmed_though_its_function_has_kept_an_exception(shop):
-    game = world("long gold = 0; std::exception_ptr kept;", """
-        if (n == 10) try { throw std::runtime_error("x"); } catch (...) {
-          kept = std::current_exception();
-        } /* more */""", headers=["stdexcept"])
-    report = shop.try_patch(game, "/* more */", "if (n > 999999) gold += 3;")
-    assert report["verdict"] == "identical"

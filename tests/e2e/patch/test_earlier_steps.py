@@ -121,3 +121,13 @@ def test_where_a_graft_keeps_its_constants_is_no_earlier_difference(shop):
                  headers=["source_location"])
     report = shop.try_patch(game, "/* more */", "if (n > 999999) gold += 3;")
     assert (report["verdict"], report["confirmed"]) == ("identical", True)
+
+
+def test_a_harmless_patch_is_confirmed_though_its_function_has_kept_an_exception(shop):
+    game = world("long gold = 0; std::exception_ptr kept;", """
+        if (n == 10) try { throw std::runtime_error("x"); } catch (...) {
+          kept = std::current_exception();
+        } /* more */""", headers=["stdexcept"])
+    report = shop.try_patch(game, "/* more */", "if (n > 999999) gold += 3;")
+    assert report["verdict"] == "identical"
+    assert shop.try_patch(game, '"x"', '"y"')["verdict"] not in ("identical", "equivalent")

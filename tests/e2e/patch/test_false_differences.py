@@ -78,7 +78,6 @@ def test_what_a_weak_table_loses_settles_nothing(shop):
     assert_doubts(rerun_script(shop, script, "if n == 80 then collectgarbage() end"), "weak")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_dead_code_in_a_script_with_a_weak_table_is_no_difference(shop):
     script = """cache = cache or setmetatable({}, {__mode = "v"})
                 function on_step(n) cache[n % 50] = {n}; local junk = ("x"):rep(100) .. n end"""

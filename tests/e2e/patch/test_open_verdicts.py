@@ -2,7 +2,6 @@
 import pytest
 
 from test_raw_storage import verdict_without_a_field
-from test_scripts import RULES, try_edit
 from workshop import Workshop, edited, world
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
@@ -33,14 +32,6 @@ def test_nor_is_a_field_that_gets_another_type_of_the_same_shape(shop):
                  "struct Degrees { float value; };")
     report = shop.try_patch(game, "Degrees", "Radians", "180", "3.14159f")
     assert report["verdict"] != "differs"
-
-
-def test_nor_is_a_scripts_order_that_goes_by_addresses(shop):
-    script = RULES % ("", """local set = {} for i = 1, 9 do set[{ id = i }] = true end
-        state.x = next(set).id --[[more]]""")
-    report = try_edit(shop, script, "--[[more]]", "if n < 0 then error('a new text') end",
-                      steps=900)
-    assert report["verdict"] == "equivalent"
 
 
 def test_a_patch_that_acts_on_a_rare_reading_is_not_equivalent(shop):

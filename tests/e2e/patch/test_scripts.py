@@ -609,3 +609,34 @@ def test_a_change_to_how_lua_is_set_up_is_played_from_step_0(shop, variant, edit
 def test_a_closure_that_waits_is_played_with_its_new_rules(shop, config, edits):
     report = shop.json("rerun", song(shop, config), *bard(shop, edits), code=DIFFERS)
     assert outcome_of(report) == ("script_swap", 150)
+
+
+def test_an_order_that_goes_by_addresses_does_not_make_any_edit_differ(shop):
+    script = RULES % ("", """local set = {} for i = 1, 9 do set[{ id = i }] = true end
+        state.x = next(set).id --[[more]]""")
+    harmless = "--[[more]]", "if n < 0 then error('a new text') end"
+    report = try_edit(shop, script, *harmless, steps=900)
+    assert (report["verdict"], report["confirmed"]) == ("equivalent", True)
+    assert any("addresses" in line for line in report["not_compared"])
+    report = try_edit(shop, script, harmless[0], "if n == 5 then state.hp = 1 end", steps=900)
+    assert report["verdict"] == "differs"
+
+
+def test_but_another_order_that_set_up_gives_does(shop):
+    """Both keys have one place in the table, which the first gets."""
+    script = RULES % ("""local function fill(set) set[100], set[200] = 1, 1 return set end
+        local set = fill({})""", "if n == 5 then state.x = next(set) end")
+    report = try_edit(shop, script, "set[100], set[200]", "set[200], set[100]", steps=900)
+    assert outcome_of(report) == ("from_step_0", 5)
+
+
+def test_so_does_one_that_the_patchs_constructor_gives(shop):
+    host = "#include <vector>\n" + edited(
+        LUA_HOST, "lua_settop(lua, 0);", "lua_settop(lua, 0), slots.reserve(4);",
+        "lua_pushinteger(lua, n);", "lua_pushinteger(lua, n == 5 ? slots.capacity() : n);",
+        "lua_State* lua =", "std::vector<int> slots; lua_State* lua =")
+    script = RULES % ("", "state.x = n --[[more]]")
+    patch = shop.build(edited(host, "reserve(4)", "reserve(64)"), edited(script, "more", "less"))
+    file = shop.play(shop.build(host, script), 900)
+    report = shop.json("rerun", file, "--build", patch, code=None)
+    assert outcome_of(report) == ("from_step_0", 5)

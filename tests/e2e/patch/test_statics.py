@@ -311,9 +311,34 @@ def test_a_patch_that_changes_every_step_keeps_its_graft_beside_statics(shop):
     assert (report["method"], report["first_difference"]["step"]) == ("graft", 51), report
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_a_static_that_is_filled_again_from_other_inputs_is_not_trusted(shop):
     game = world("long gold = 0;", f"""static const long prize = pot(n < 100 ? 12 : 30);
+        if (n >= {OLD - 9}) gold += prize;""",
+                 "[[gnu::noipa]] long pot(long players) { return players > 10 ? 100 : 0; }")
+    original, patch = shop.build_all(game, edited(game, "players > 10", "players > 20"))
+    report = shop.json("rerun", without_start(shop, original), "--build", patch, code=None)
+    assert report["verdict"] in ("differs", "inconclusive")
+
+
+@pytest.mark.parametrize("level", ["-O0", "-O2"])
+@pytest.mark.parametrize("compiler", ["g++", "clang++-19"])
+def test_nor_if_its_initialiser_is_inline_but_the_code_beside_may_change(shop, compiler, level):
+    game = world("long gold = 0, players = 0;", f"""players = count(n);
+        static const long prize = players > 10 ? 100 : 0;
+        if (n >= {OLD - 9}) gold += prize + (n == 9999);""",
+                 "long count(long n) { volatile long now = n < 100 ? 12 : 30; return now; }")
+    original, patch, harmless = shop.build_all(
+        game, edited(game, "players > 10", "players > 20"), edited(game, "9999", "9998"),
+        compiler=compiler, options=[level])
+    rerun = "rerun", without_start(shop, original), "--build"
+    shop.tickrec(*rerun, patch, code=INCONCLUSIVE)
+    shop.tickrec(*rerun, harmless)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_nor_is_one_that_has_no_guard(shop):
+    game = world("long gold = 0;", f"""static long prize = -1;
+        if (prize < 0) prize = pot(n < 100 ? 12 : 30);
         if (n >= {OLD - 9}) gold += prize;""",
                  "[[gnu::noipa]] long pot(long players) { return players > 10 ? 100 : 0; }")
     original, patch = shop.build_all(game, edited(game, "players > 10", "players > 20"))

@@ -131,8 +131,38 @@ def test_two_unrelated_vectors_are_not_taken_for_one(shop):
     assert report["verdict"] == "equivalent"
 
 
+@pytest.mark.parametrize("is_undone", [False, True])
+@pytest.mark.parametrize("old, new", [
+    ("int hp = 5;", "struct S { int hp = 5; }* s = new S;"),
+    ("int hp = 5;", "struct S { long pad; int hp = 5; }; std::unique_ptr<S> s{new S()};"),
+    ("int hp = 5; struct S { int mp = 1; }* s = new S;",
+     "struct S { int mp = 1, hp = 5; }* s = new S;")], ids=["plain", "owner", "old_pointer"])
+def test_a_field_that_moves_behind_a_pointer_is_still_compared(shop, old, new, is_undone):
+    before = "#include <memory>\n" + edited(MOVER, "int hp = 5;", old)
+    sources = [before, edited(before, old, new, ") hp", ") s->hp")][::-1 if is_undone else 1]
+    game, same, other = shop.build_all(*sources, edited(sources[1], "= 7", "= 8"))
+    file = shop.play(game, 100, lead=50)
+    shop.tickrec("rerun", file, "--build", same)
+    report = shop.json("rerun", file, "--build", other, code=None)
+    assert report["verdict"] == "inconclusive" and "step 80" in report["reason"]
+
+
+@pytest.mark.parametrize("new, use", [
+    ("std::vector<int> hp{5, 5};", "hp[1]"),
+    ("struct Stats { int hp = 5; }; std::map<int, Stats> stats;", "stats[1].hp")])
+def test_one_that_moves_into_a_container_is_a_doubt(shop, new, use):
+    game = world("std::vector<Unit> units{2}; /*new*/", "if (n == 80) units[1].hp = 7;",
+                 "struct Unit { int x = 0; int hp = 5; };", ["map", "vector"])
+    original, patch = shop.build_all(
+        game, edited(game, "int hp = 5;", "", "/*new*/", new, "units[1].hp = 7", f"{use} = 8"))
+    rerun = "rerun", shop.play(original, 100, lead=50), "--build", patch
+    report = shop.json(*rerun, code=None)
+    assert report["verdict"] == "inconclusive" and "may have become" in report["reason"]
+    shop.tickrec(*rerun, "--ignore", "units[].hp")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_a_field_that_moves_behind_a_pointer_is_still_compared(shop):
-    report = shop.try_patch(MOVER, "int hp = 5;", "struct S { int hp = 5; }* s = new S;",
-                            ") hp = 7", ") s->hp = 8")
+def test_a_field_that_moves_and_is_renamed_is_not_passed_over(shop):
+    report = shop.try_patch(MOVER, "int hp = 5;", "struct S { int health = 5; }* s = new S;",
+                            ") hp = 7", ") s->health = 8")
     assert report["verdict"] != "equivalent"
