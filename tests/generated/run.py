@@ -5,23 +5,22 @@ import collections
 import shutil
 import sys
 import tempfile
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from generator import Game, is_set_up
+from generator import FIRST_STEP, LAST_STEP, Game, Workshop, is_set_up, run
+from kinds import Refactoring, Script, Stack
+from proofs import Result, try_proofs
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "e2e" / "support"))
-from harness import BIN, run  # noqa: E402
-from workshop import Workshop  # noqa: E402
-
-FIRST_STEP, LAST_STEP = 70, 130
+GAMES = {"symbols": Game, "refactoring": Refactoring, "lua": Script, "stack": Stack}
 SAME = "identical", "equivalent"
 
 
 class Oracle:
     def __init__(self, game, folder):
         self.program = folder / "oracle"
-        run("g++", "-std=c++20", "-w", "-xc++", "-", "-o", self.program, env=None,
+        run("g++", "-std=c++20", "-w", "-xc++", "-", "-o", self.program, "-llua5.4", env=None,
             input=game.oracle_source())
         self.original = self.play({})
 
@@ -34,14 +33,6 @@ class Oracle:
         lines = self.play({edit: 0 if after is None or is_set_up(edit) else after + 1
                            for edit in edits})
         return next((step for step, line in enumerate(lines) if line != self.original[step]), None)
-
-
-def build(shop, game, edits=()):
-    folder, name = shop.new_folder(), "game.cpp" if game.is_cpp else "game.c"
-    (folder / name).write_text(game.source(edits))
-    run(BIN / "tickrec-cc", game.compiler, *["-std=c++20"] * game.is_cpp, "-w", *game.options, name,
-        "-o", "game.so", env=shop.env, cwd=folder)
-    return folder / "game.so"
 
 
 def judge(report, truth):
@@ -57,27 +48,28 @@ def judge(report, truth):
     return "within its range" if possible and possible["step"] <= truth < sure["step"] else "wrong"
 
 
-def try_game(seed, patches, keep=None):
-    """For each distinct patch: how right its verdict is, the method, the verdict, and the case."""
-    game, results = Game(seed), []
+def try_patches(shop: Workshop, game: Game, patches: int) -> Iterator[Result]:
+    oracle, file = Oracle(game, shop.folder), game.record(shop)
+    drawn = dict.fromkeys(tuple(game.draw_patch()) for _ in range(10 * patches))
+    for edits in list(drawn)[:patches]:
+        patch, flags = game.build(shop, edits), game.draw_flags()
+        report = shop.json("rerun", file, "--build", patch, *flags, code=None)
+        asks_of_window = (report.get("first_step") == FIRST_STEP
+                          and report.get("question") == "window" and not report["confirmed"])
+        truth = oracle.first_difference(edits, FIRST_STEP if asks_of_window else None)
+        said = (report.get("first_difference") or {}).get("step")
+        yield (judge(report, truth), report.get("method"), report["verdict"],
+               f"({game.compiler} {' '.join(game.options)}), {' '.join(edits)}: "
+               f"truth {truth}, said {said}, {report.get('reason') or report.get('error')}: "
+               f"rerun {file} --build {patch} {' '.join(flags)}")
+
+
+def try_seed(kind: str, seed: int, patches: int, keep: Path | None) -> list[Result]:
     with tempfile.TemporaryDirectory() as name:
         shop = Workshop(name)
-        oracle = Oracle(game, shop.folder)
-        file = shop.play(build(shop, game), LAST_STEP, lead=LAST_STEP - FIRST_STEP)
-        drawn = dict.fromkeys(tuple(game.draw_patch()) for _ in range(10 * patches))
-        for edits in list(drawn)[:patches]:
-            patch = build(shop, game, edits)
-            flags = ["--from", "0"] * (game.random.random() < 0.15)
-            report = shop.json("rerun", file, "--build", patch, *flags, code=None)
-            asks_of_window = (not flags and report.get("question") == "window"
-                              and not report["confirmed"])
-            truth = oracle.first_difference(edits, FIRST_STEP if asks_of_window else None)
-            said = (report.get("first_difference") or {}).get("step")
-            case = (f"seed {seed} ({game.compiler} {' '.join(game.options)}), {' '.join(edits)}: "
-                    f"truth {truth}, said {said}, {report.get('reason') or report.get('error')}: "
-                    f"rerun {file.relative_to(name)} --build {patch.relative_to(name)} "
-                    + " ".join(flags))
-            results.append((judge(report, truth), report.get("method"), report["verdict"], case))
+        results = [(*words, f"seed {seed} " + case.replace(f"{name}/", "")) for *words, case in (
+            try_proofs(shop, seed, patches) if kind == "proof"
+            else try_patches(shop, GAMES[kind](seed), patches))]
         if keep and any(result[0] != "right" for result in results):
             shutil.copytree(name, keep / str(seed), dirs_exist_ok=True)
     return results
@@ -87,6 +79,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("first_seed", type=int)
     parser.add_argument("games", type=int)
+    parser.add_argument("--kind", choices=[*GAMES, "proof"], default="symbols")
     parser.add_argument("--patches", type=int, default=20, help="for each game")
     parser.add_argument("--jobs", type=int, default=2)
     parser.add_argument("--keep", type=Path, help="a folder for games whose verdicts are not right")
@@ -94,7 +87,8 @@ def main():
     seeds = range(options.first_seed, options.first_seed + options.games)
     counts = collections.Counter()
     with ThreadPoolExecutor(options.jobs) as pool:
-        for results in pool.map(lambda seed: try_game(seed, options.patches, options.keep), seeds):
+        for results in pool.map(
+                lambda seed: try_seed(options.kind, seed, options.patches, options.keep), seeds):
             for outcome, method, verdict, case in results:
                 counts[outcome, str(method), verdict] += 1
                 if outcome != "right":
