@@ -17,8 +17,11 @@ class DivergedBuilds {
     const bool is_kept =
         mark.state == protocol::MarkSummary::HELD || mark.state == protocol::MarkSummary::SHORT;
     const Entry entry{mark.info.made_unix_ms(), mark.id};
-    // A file can claim any build.
-    if (is_kept && !mark.session.imported() && mark.fact("proof").starts_with("diverged")) {
+    // A file can claim any build. A backup's marks are the studio's own, unless they were imported.
+    const bool is_own =
+        !mark.session.imported() ||
+        (mark.session.recovered() && mark.info.origin() != format::MarkInfo::IMPORT);
+    if (is_kept && is_own && mark.fact("proof").starts_with("diverged")) {
       if (marks_[mark.session.build()].insert(entry).second) newest_.clear();
     } else if (const auto build = marks_.find(mark.session.build());
                build != marks_.end() && build->second.erase(entry) > 0) {

@@ -72,6 +72,22 @@ def test_a_diverged_mark_counts_until_it_is_released(cluster):
     wait_until(lambda: scrape(api)["diverged_marks"] == 0, "it is not")
 
 
+def test_so_does_a_recovered_one_but_not_an_import(cluster, make_cluster, tmp_path):
+    bad = record_in(cluster, "nondeterministic")
+    cluster.wait_for_ledger()
+    cluster.tickrec("export", bad.mark, "--window-only", "-o", tmp_path / "bad.tickrec")
+    cluster.tickrec("import", tmp_path / "bad.tickrec")
+    wait_until(lambda: cluster.json("marks", "--proof=diverged")["total"] == 2, "both diverge")
+    assert scrape(Client(cluster))["diverged_marks"] == 1
+    wait_until(lambda: cluster.tickrec("backup", tmp_path / "backup", code=None).returncode == 0,
+               "both are backed up")
+    other = make_cluster(recorders=3, gateways=1, workers=1)
+    other.wait_for_ledger()
+    other.tickrec("recover", tmp_path / "backup")
+    wait_until(lambda: other.json("marks", "--proof=diverged")["total"] == 2, "both diverge again")
+    assert scrape(Client(other))["diverged_marks"] == 1
+
+
 def test_the_alert_rules_pass_their_tests():
     run("promtool", "test", "rules", "alerts_test.yml", env=None, cwd=MONITORING)
 
