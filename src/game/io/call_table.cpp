@@ -98,6 +98,7 @@ constexpr CallRule kRules[] = {
     {.request = Request::kTakeInput, .ask = calls::take_input},
     {.request = Request::kSlice, .ask = calls::slice},
     {.request = Request::kConstructorsInput, .ask = calls::constructors_input},
+    {.request = Request::kConstructorsChange, .ask = calls::constructors_change},
 };
 // clang-format on
 static_assert(std::ranges::is_sorted(kRules, {}, &CallRule::request));

@@ -22,7 +22,7 @@ BytesView entry_at(BytesView entries, uint64_t offset);
 int64_t place_in(BytesView entries, std::string_view name);
 
 // path_calls.cpp
-Ask access, make_folder, remove, rename, make_link, change_mode, change_folder;
+Ask access, make_folder, remove, rename, make_link, change_mode, change_folder, constructors_change;
 Note note_change, note_rename, note_link;
 // Notes each part of the path that is a link. It comes before any question about that path.
 void look_for_link(IoSource& io, const char* path);

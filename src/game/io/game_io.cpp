@@ -151,6 +151,7 @@ void GameIo::end_step() {
   sources_->current->end_step();
 }
 
+void GameIo::note_served() { sources_->state.is_served = true; }
 void GameIo::note_restored_world() { sources_->simulated.note_restored_world(); }
 
 void GameIo::note_new_feature() {

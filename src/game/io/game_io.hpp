@@ -55,6 +55,8 @@ class GameIo {
   std::string take_over_from(const std::vector<std::string>& folders, const std::string& launch,
                              BytesView readings);
   bool keeps_folders_apart() const;
+  // This re-run has no sandbox, and must change no file.
+  void note_served();
 
   // Either or both of these two may come before the first begin_recorded().
   // For a patch. Once it has written to a path that the room did not use, no file can be read.

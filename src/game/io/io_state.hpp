@@ -97,6 +97,7 @@ struct IoState {
   FileChanges changes;
   std::optional<HeldFiles> held_files;  // These two are for an engine that owns its memory.
   HeldFacts held_facts;
+  bool is_served = false;  // A re-run with no sandbox to keep its constructors off the disk.
   // Each live step's log repeats these three.
   bool uses_new_feature = false;
   bool uses_newer_feature = false;

@@ -79,18 +79,29 @@ std::string MachineFiles::names_behind_link(const char* path) const {
   return names.size() <= kMostBytes ? names : "";
 }
 
-MachineFiles::Result MachineFiles::open(const char* path, const Handle& file,
-                                        unsigned permissions) {
-  const bool follows_links = (file.flags & (O_NOFOLLOW | O_EXCL)) == 0;
+MachineFiles::Places MachineFiles::places_to_open(const char* path, int flags) {
+  const bool follows_links = (flags & (O_NOFOLLOW | O_EXCL)) == 0;
   const std::string target = follows_links ? former_.followed(path) : path;
   const std::string before = former_.to_read(target.c_str());
-  const bool starts_empty = (file.flags & (O_CREAT | O_TRUNC | O_EXCL)) == (O_CREAT | O_TRUNC) &&
+  const bool starts_empty = (flags & (O_CREAT | O_TRUNC | O_EXCL)) == (O_CREAT | O_TRUNC) &&
                             former_.is_in_use() && is_plain_file(before) &&
                             !is_link(target.c_str());
-  const std::string place =
-      (file.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY
-          ? before
-          : former_.to_write(target.c_str(), starts_empty ? kNotNeeded : kNeeded);
+  if ((flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY) return {before, before};
+  return {before, former_.to_write(target.c_str(), starts_empty ? kNotNeeded : kNeeded)};
+}
+
+int MachineFiles::open_for_process(const char* path, int flags, unsigned permissions) {
+  const auto [before, place] = places_to_open(path, flags);
+  if (place.empty() && !before.empty()) return -EBUSY;
+  const auto fd = static_cast<int>(TEMP_FAILURE_RETRY(::open(place.c_str(), flags, permissions)));
+  if (fd < 0) return -errno;
+  move_readers(before, place);
+  return fd;
+}
+
+MachineFiles::Result MachineFiles::open(const char* path, const Handle& file,
+                                        unsigned permissions) {
+  const auto [before, place] = places_to_open(path, file.flags);
   if (place.empty() && !before.empty()) {
     opened_.at(file.slot) = {};
     return {EBUSY};

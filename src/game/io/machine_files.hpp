@@ -26,6 +26,8 @@ class MachineFiles {
   FormerFolders& former_folders() { return former_; }
 
   Result open(const char* path, const Handle& file, unsigned permissions);
+  // Gives a descriptor that is the caller's, or a negative errno.
+  int open_for_process(const char* path, int flags, unsigned permissions);
   // The world that this room starts from has it open. It is opened here once that is needed.
   void inherit(const char* path, const Handle& file);
   void duplicate(const char* path, const Handle& file, int32_t original_slot);
@@ -86,6 +88,12 @@ class MachineFiles {
   static Result outcome(int64_t returned);
 
  private:
+  // Where a file is before it is opened, and after.
+  struct Places {
+    std::string before, after;
+  };
+  Places places_to_open(const char* path, int flags);
+
   struct Opened {
     std::string path;
     int32_t flags = 0;

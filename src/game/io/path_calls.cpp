@@ -1,5 +1,7 @@
 // Calls that go by a path alone, and open nothing.
 #include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
 
 #include "base/error.hpp"
 #include "game/io/calls.hpp"
@@ -44,7 +46,38 @@ std::string words_for(const IoQuestion& change) {
   return fmt::format("{} {}", static_cast<int>(change.kind), change.version);
 }
 
+// What is opened is a new file in memory, and any other change only seems to work.
+int64_t pretend_change(Request request, const char* path) {
+  if (request != Request::kOpen) return 0;
+  if (struct stat found{}; stat(path, &found) == 0 && !S_ISREG(found.st_mode)) return -ENOSYS;
+  const int fd = memfd_create("tickrec-unkept", MFD_CLOEXEC);
+  return fd >= 0 ? fd : -errno;
+}
+
 }  // namespace
+
+int64_t constructors_change(IoSource& io, const IoCall& call) {
+  const auto request = static_cast<Request>(call.size);
+  MachineFiles& machine = io.state.machine;
+  if (io.state.is_served) return pretend_change(request, call.path);
+  if (!machine.former_folders().is_in_use()) return -ENOSYS;
+  switch (request) {
+    case Request::kOpen:
+      return machine.open_for_process(call.path, call.file->flags, call.number);
+    case Request::kMakeFolder:
+      return -machine.make_folder(call.path, call.number).error;
+    case Request::kRemove:
+      return -machine.remove(call.path, static_cast<int>(call.number)).error;
+    case Request::kRename:
+      return -machine.rename(call.path, call.text()).error;
+    case Request::kMakeLink:
+      return -machine.make_link(call.path, call.text(), call.number != 0).error;
+    case Request::kChangeMode:
+      return -machine.change_mode(call.path, nullptr, call.number).error;
+    default:
+      return -EINVAL;
+  }
+}
 
 void look_for_link(IoSource& io, const char* path) {
   IoState& state = io.state;

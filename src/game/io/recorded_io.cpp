@@ -155,18 +155,21 @@ bool RecordedIo::recall_first_answers(const IoCall& call) {
   if (asker_ == ingame::kConstructorsAsker) return recall_constructors_answers();
   auto found = first_by_path_.find({asker_, call.path});
   if (found == first_by_path_.end()) found = first_by_path_.find({kAnyAsker, call.path});
-  if (found == first_by_path_.end() || state.changes.own_version_of(call.path) != 0) return false;
+  // To make sure that a file is there changes none that was.
+  const uint64_t own_version = state.changes.own_version_of(call.path);
+  if (found == first_by_path_.end() || !FileChanges::is_untouched(own_version)) return false;
   // The runs of a file that the engine has got back go by its slot.
   const uint64_t version = calls::version_of(state, call.path, call.file);
   const bool wants_runs = rule_for(call)->subject == CallRule::Subject::kBytes;
-  if (!recalled_.emplace(found->first.second, wants_runs ? std::optional(version) : std::nullopt)
-           .second)
-    return false;
+  const std::optional<uint64_t> as_version =
+      wants_runs || own_version != 0 ? std::optional(version) : std::nullopt;
+  if (!recalled_.emplace(found->first.second, wants_runs, as_version).second) return false;
   const size_t before = lent_.size();
   for (const Reading& first : found->second) {
     if ((first.kind == ReadingKind::kBytes) != wants_runs) continue;
+    if (own_version != 0 && first.error != 0) continue;
     Reading reading = first;
-    if (wants_runs) reading.version = version;
+    reading.version = as_version.value_or(first.version);
     if (state.answers.try_emplace(question_of(reading), IoAnswer{-first.error, first.answer})
             .second) {
       lent_.push_back(question_of(reading));

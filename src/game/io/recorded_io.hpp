@@ -56,8 +56,8 @@ class RecordedIo : public IoSource {
   std::map<std::pair<Asker, BytesView>, std::vector<Reading>> first_by_path_;
   Asker asker_ = kStepAsker;
   std::vector<IoQuestion> lent_;  // First answers that are among the step's, while that one asks.
-  // Their paths, each with the version of its runs, or with none for its other answers.
-  std::set<std::pair<BytesView, std::optional<uint64_t>>> recalled_;
+  // Their paths, each with whether it was for its runs, and the version that they were given.
+  std::set<std::tuple<BytesView, bool, std::optional<uint64_t>>> recalled_;
   FileChanges::Digests live_changes_;
   std::optional<PassedBreakpoints> passed_breakpoints_;
 };

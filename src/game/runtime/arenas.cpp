@@ -9,10 +9,9 @@
 #include <cstring>
 #include <new>
 
+#include "game/runtime/constructors_output.hpp"
 #include "game/runtime/shared_pages.hpp"
 
-REAL(close);
-REAL(openat);
 REAL(mmap);
 REAL(munmap);
 REAL(mprotect);
@@ -128,26 +127,35 @@ void* map_again(void* address, uint64_t bytes) {
   return is_found ? address : refuse(ENOMEM);
 }
 
-// All of an engine's memory is the machine's own. A file that its constructor has opened is read
-// into that, and so recorded, unless it is shared or too large for that.
+// A copy would show none. Whoever may write a file, or locks it, expects them. If it is refused, a
+// database reads the file instead.
+bool expects_others_writes(const OpenFile& file) { return file.can_write() || file.has_locked; }
+
+// All of an engine's memory is the machine's own. A file is read into that, and so recorded. One
+// that a constructor has opened is really mapped if it is shared or too large for that.
 void* map_in_process(void* address, size_t size, int access, int flags, int fd, off_t offset) {
-  const char* const path = (flags & MAP_ANONYMOUS) == 0 ? path_opened_by_constructor(fd) : nullptr;
-  if (path == nullptr) return __real_mmap(address, size, access, flags, fd, offset);
+  const OpenFile* const file =
+      (flags & MAP_ANONYMOUS) == 0 && owns_its_memory() ? file_of(fd) : nullptr;
+  if (file == nullptr) return __real_mmap(address, size, access, flags, fd, offset);
   constexpr size_t kMostCopiedBytes = 256 << 20;
-  if ((flags & MAP_SHARED) == 0 && size <= kMostCopiedBytes) {
-    void* const copy =
-        __real_mmap(address, size, PROT_READ | PROT_WRITE, flags | MAP_ANONYMOUS, -1, 0);
-    if (copy == MAP_FAILED ||
-        (pread(fd, copy, size, offset) >= 0 && mprotect(copy, size, access) == 0))
-      return copy;
-    __real_munmap(copy, size);
-    return refuse(EACCES);
+  const bool is_shared = (flags & MAP_SHARED) != 0;
+  if (was_opened_by_constructor(*file) && (is_shared || size > kMostCopiedBytes)) {
+    const int real = open_in_process(AT_FDCWD, file->path, file->handle.flags | O_CLOEXEC, 0);
+    if (real < 0) return MAP_FAILED;
+    void* const pages = __real_mmap(address, size, access, flags, real, offset);
+    close(real);
+    return pages;
   }
-  const int file = __real_openat(AT_FDCWD, path, O_RDONLY | O_CLOEXEC);
-  if (file < 0) return MAP_FAILED;
-  void* const pages = __real_mmap(address, size, access, flags, file, offset);
-  __real_close(file);
-  return pages;
+  if (!is_page(reinterpret_cast<void*>(offset))) return refuse(EINVAL);
+  if (is_shared && (access & PROT_WRITE) != 0 && !file->can_write()) return refuse(EACCES);
+  if (is_shared && expects_others_writes(*file)) return refuse(ENODEV);
+  void* const copy = __real_mmap(address, size, PROT_READ | PROT_WRITE,
+                                 (flags & ~MAP_TYPE) | MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (copy == MAP_FAILED ||
+      (pread(fd, copy, size, offset) >= 0 && mprotect(copy, size, access) == 0))
+    return copy;
+  __real_munmap(copy, size);
+  return refuse(EACCES);
 }
 
 }  // namespace
@@ -165,10 +173,7 @@ void* __wrap_mmap(void* address, size_t size, int access, int flags, int fd, off
   const OpenFile* const shared = is_of_file && (flags & MAP_SHARED) != 0 ? file_of(fd) : nullptr;
   const bool writes_file = shared != nullptr && (access & PROT_WRITE) != 0;
   if (writes_file && or_errno(check_sharing(*shared, offset, bytes)) < 0) return MAP_FAILED;
-  // Any other is copied as it is now, so writes could not come from the file. Whoever may write a
-  // file, or locks it, expects them. A database then reads the file instead.
-  if (shared != nullptr && !writes_file && (shared->can_write() || shared->has_locked))
-    return refuse(ENODEV);
+  if (shared != nullptr && !writes_file && expects_others_writes(*shared)) return refuse(ENODEV);
   void* const pages = (flags & MAP_FIXED) != 0 ? map_again(address, bytes) : map_arena(bytes);
   if (pages == MAP_FAILED || !is_of_file) return pages;
   auto* const begin = static_cast<char*>(pages);

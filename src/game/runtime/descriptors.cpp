@@ -15,9 +15,9 @@
 #include <utility>
 
 #include "game/runtime/constructors_input.hpp"
+#include "game/runtime/constructors_output.hpp"
 #include "game/runtime/open_files.hpp"
 
-REAL(openat);
 REAL(close);
 REAL(read);
 REAL(pread);
@@ -39,16 +39,27 @@ REAL(vdprintf);
 namespace tickrec::ingame {
 namespace {
 
-// A step can use no other descriptors than its files' and the standard three. Its input is empty,
-// and its output seems to arrive.
+// A step can use no other descriptors than its files', the standard three and those that an
+// engine's constructors opened. Its input is empty, and its output seems to arrive.
 int64_t read_other(int descriptor) { return or_errno(descriptor == STDIN_FILENO ? 0 : -EBADF); }
 
-int64_t write_other(int descriptor, const void* from, size_t size) {
-  if (descriptor != STDOUT_FILENO && descriptor != STDERR_FILENO) return or_errno(-EBADF);
+int64_t seems_to_work(int64_t result, const auto& act) {
   const int games_errno = errno;
-  __real_write(descriptor, from, size);
+  act();
   errno = games_errno;
-  return static_cast<int64_t>(size);
+  return result;
+}
+
+int64_t change_other(int descriptor, size_t result, const auto& act) {
+  if (!is_constructors_descriptor(descriptor)) return or_errno(-EBADF);
+  return seems_to_work(static_cast<int64_t>(result), act);
+}
+
+int64_t write_other(int descriptor, const void* from, size_t size) {
+  const auto act = [&] { __real_write(descriptor, from, size); };
+  const bool is_console = descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO;
+  return is_console ? seems_to_work(static_cast<int64_t>(size), act)
+                    : change_other(descriptor, size, act);
 }
 
 int64_t at_offset(OpenFile& file, off_t offset, auto transfer) {
@@ -100,12 +111,8 @@ int64_t describe(int64_t result, const char* path, const FileStatus& status, str
 }
 
 int open_at(int folder, const char* path, int flags, unsigned permissions) {
-  const ConstructorsInput input(folder, path, (flags & (O_ACCMODE | O_CREAT | O_PATH)) == O_RDONLY);
-  if (!must_be_reproducible()) {
-    return act_in_process(folder, path, [&](int in, const char* name) {
-      return __real_openat(in, name, flags, permissions);
-    });
-  }
+  const ConstructorsInput input(folder, path, flags);
+  if (!must_be_reproducible()) return open_in_process(folder, path, flags, permissions);
   const int slot = to_int(with_whole_path(
       folder, path, [&](const char* whole) { return open_file(whole, flags, permissions); }));
   return slot < 0 ? -1 : file_in(slot).descriptor();
@@ -132,9 +139,9 @@ int __wrap_creat(const char* path, unsigned permissions) {
 
 int __wrap_close(int descriptor) {
   OpenFile* const file = file_of(descriptor);
-  if (file == nullptr) return must_be_reproducible() ? to_int(-EBADF) : __real_close(descriptor);
-  close_file(*file);
-  return 0;
+  if (file != nullptr) return close_file(*file), 0;
+  const auto act = [&] { return note_closed_in_process(descriptor), __real_close(descriptor); };
+  return must_be_reproducible() ? static_cast<int>(change_other(descriptor, 0, act)) : act();
 }
 
 ssize_t __wrap_read(int descriptor, void* to, size_t size) {
@@ -171,7 +178,8 @@ ssize_t __wrap_pwrite(int descriptor, const void* from, size_t size, off_t offse
     if (file->is_at_end) seek_file(*file, 0, SEEK_CUR);
     return at_offset(*file, offset, [&] { return write_file(*file, from, size); });
   }
-  return must_be_reproducible() ? or_errno(-EBADF) : __real_pwrite(descriptor, from, size, offset);
+  const auto act = [&] { return __real_pwrite(descriptor, from, size, offset); };
+  return must_be_reproducible() ? change_other(descriptor, size, act) : act();
 }
 
 ssize_t __wrap_readv(int descriptor, const iovec* parts, int count) {
@@ -239,7 +247,8 @@ ssize_t __wrap_sendfile(int to, int from, off_t* offset, size_t size) {
 
 int __wrap_ftruncate(int descriptor, off_t size) {
   if (OpenFile* const file = file_of(descriptor)) return to_int(resize_file(*file, size));
-  return must_be_reproducible() ? to_int(-EBADF) : __real_ftruncate(descriptor, size);
+  const auto act = [&] { return __real_ftruncate(descriptor, size); };
+  return must_be_reproducible() ? static_cast<int>(change_other(descriptor, 0, act)) : act();
 }
 
 off_t __wrap_lseek(int descriptor, off_t offset, int whence) {
@@ -249,7 +258,9 @@ off_t __wrap_lseek(int descriptor, off_t offset, int whence) {
 
 int __wrap_fsync(int descriptor) {
   if (const OpenFile* const file = file_of(descriptor)) return to_int(sync_file(*file));
-  return must_be_reproducible() ? 0 : __real_fsync(descriptor);
+  const auto act = [&] { return __real_fsync(descriptor); };
+  if (!must_be_reproducible()) return act();
+  return is_constructors_descriptor(descriptor) ? static_cast<int>(seems_to_work(0, act)) : 0;
 }
 
 int __wrap_fstat(int descriptor, struct stat* out) {

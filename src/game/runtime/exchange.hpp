@@ -90,6 +90,9 @@ enum class Request : uint32_t {
   // See constructors_input.hpp. `number` is 1 before each, and it gives 1 if that is recorded. It
   // is 0 after the last.
   kConstructorsInput,
+  // Does the request that `size` names, unrecorded, if it must not be done to the path itself.
+  // Otherwise it gives -ENOSYS. For kOpen, `file` has only flags, and it gives a real descriptor.
+  kConstructorsChange,
 };
 
 // What else a game can ask about its machine. The values are stored, so they never change.

@@ -20,8 +20,6 @@ namespace {
 
 using Kind = OpenFile::Kind;
 
-// Above those that a server is likely to have, and within a short.
-constexpr int kFirstDescriptor = 30000;
 constexpr int kFlagsThatMatter = O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_APPEND | O_DIRECTORY |
                                  O_NOFOLLOW | O_NONBLOCK | O_SYNC;
 
@@ -106,16 +104,13 @@ OpenFile& file_in(int slot) {
 }
 
 OpenFile* file_of(int descriptor) {
-  const unsigned slot = static_cast<unsigned>(descriptor) - kFirstDescriptor;
+  const unsigned slot = static_cast<unsigned>(descriptor) - OpenFile::kFirstDescriptor;
   if (slot >= FileHandle::kCount || !is_playing_here()) return nullptr;
   OpenFile& file = file_in(static_cast<int>(slot));
   return file.is_open() ? &file : nullptr;
 }
 
-const char* path_opened_by_constructor(int descriptor) {
-  const OpenFile* const file = owns_its_memory() ? file_of(descriptor) : nullptr;
-  return file != nullptr && is_constructors[file->handle.slot] ? file->path : nullptr;
-}
+bool was_opened_by_constructor(const OpenFile& file) { return is_constructors[file.handle.slot]; }
 
 bool has_file_open_to_read() {
   return std::ranges::any_of(

@@ -14,6 +14,8 @@ namespace tickrec::ingame {
 
 struct OpenFile {
   static constexpr size_t kPathBytes = 472;  // So that it takes 512.
+  // Above those that a server is likely to have, and within a short.
+  static constexpr int kFirstDescriptor = 30000;
   enum class Kind : uint8_t { kClosed, kFile, kDevice, kFolder, kAsset, kPipe };
 
   FileHandle handle;
@@ -51,8 +53,8 @@ OpenFile& file_in(int slot);
 OpenFile* file_of(int descriptor);
 bool has_file_open_to_read();
 bool is_playing_here();
-// Null unless a constructor of an engine that owns its memory did.
-const char* path_opened_by_constructor(int descriptor);
+// Only of an engine that owns its memory.
+bool was_opened_by_constructor(const OpenFile& file);
 
 // Gives a slot: `slot` itself, if one is named. An asset of that name comes before the disk's file.
 int64_t open_file(const char* path, int flags, unsigned permissions, int slot = -1);

@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "game/runtime/constructors_input.hpp"
+#include "game/runtime/constructors_output.hpp"
 #include "game/runtime/open_files.hpp"
 #include "game/runtime/process_settings.hpp"
 
@@ -170,6 +171,8 @@ int __wrap_faccessat(int folder, const char* path, int access, int flags) {
 
 int __wrap_mkdirat(int folder, const char* path, unsigned permissions) {
   if (!must_be_reproducible()) {
+    if (const auto done = change_elsewhere(Request::kMakeFolder, folder, path, permissions))
+      return *done;
     return act_in_process(folder, path, [&](int in, const char* name) {
       return __real_mkdirat(in, name, permissions);
     });
@@ -179,6 +182,7 @@ int __wrap_mkdirat(int folder, const char* path, unsigned permissions) {
 
 int __wrap_unlinkat(int folder, const char* path, int flags) {
   if (!must_be_reproducible()) {
+    if (const auto done = change_elsewhere(Request::kRemove, folder, path, flags)) return *done;
     return act_in_process(
         folder, path, [&](int in, const char* name) { return __real_unlinkat(in, name, flags); });
   }
@@ -188,6 +192,8 @@ int __wrap_unlinkat(int folder, const char* path, int flags) {
 
 int __wrap_fchmodat(int folder, const char* path, unsigned permissions, int flags) {
   if (!must_be_reproducible()) {
+    if (const auto done = change_elsewhere(Request::kChangeMode, folder, path, permissions))
+      return *done;
     return act_in_process(folder, path, [&](int in, const char* name) {
       return __real_fchmodat(in, name, permissions, flags);
     });
@@ -200,7 +206,9 @@ int __wrap_renameat(int folder, const char* path, int new_folder, const char* ne
   if (!must_be_reproducible()) {
     return act_in_process(folder, path, [&](int in, const char* from) {
       return act_in_process(new_folder, new_path, [&](int new_in, const char* to) {
-        return __real_renameat(in, from, new_in, to);
+        const auto done =
+            new_in == AT_FDCWD ? change_elsewhere(Request::kRename, in, from, 0, to) : std::nullopt;
+        return done ? *done : __real_renameat(in, from, new_in, to);
       });
     });
   }
@@ -235,17 +243,25 @@ int __wrap_rename(const char* path, const char* new_path) {
 }
 
 int __wrap_link(const char* target, const char* path) {
-  return must_be_reproducible() ? to_int(ask_about(Request::kMakeLink, path, 1, target))
-                                : __real_link(target, path);
+  if (must_be_reproducible()) return to_int(ask_about(Request::kMakeLink, path, 1, target));
+  const auto done = change_elsewhere(Request::kMakeLink, AT_FDCWD, path, 1, target);
+  return done ? *done : __real_link(target, path);
 }
 
 int __wrap_symlink(const char* target, const char* path) {
-  return must_be_reproducible() ? to_int(ask_about(Request::kMakeLink, path, 0, target))
-                                : __real_symlink(target, path);
+  if (must_be_reproducible()) return to_int(ask_about(Request::kMakeLink, path, 0, target));
+  const auto done = change_elsewhere(Request::kMakeLink, AT_FDCWD, path, 0, target);
+  return done ? *done : __real_symlink(target, path);
 }
 
 int __wrap_truncate(const char* path, off_t size) {
-  if (!must_be_reproducible()) return __real_truncate(path, size);
+  if (!must_be_reproducible()) {
+    const std::optional<int> other = open_elsewhere(AT_FDCWD, path, O_WRONLY, 0);
+    if (!other) return __real_truncate(path, size);
+    const int result = *other < 0 ? -1 : ftruncate(*other, size);
+    if (*other >= 0) close(*other);
+    return result;
+  }
   const int slot = to_int(open_file(path, O_WRONLY, 0));
   if (slot < 0) return -1;
   const int64_t result = resize_file(file_in(slot), size);

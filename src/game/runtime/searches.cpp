@@ -68,7 +68,7 @@ std::string with_home(const std::string& pattern, int flags) {
 extern "C" {
 
 int __wrap_glob(const char* pattern, int flags, int (*on_error)(const char*, int), glob_t* found) {
-  if (!must_be_reproducible() || !process.may_change_world)
+  if ((!must_be_reproducible() && !is_engines_constructor()) || !process.may_change_world)
     return __real_glob(pattern, flags, on_error, found);
   if ((flags & GLOB_DOOFFS) == 0) found->gl_offs = 0;
   if ((flags & GLOB_APPEND) == 0) {

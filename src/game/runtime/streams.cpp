@@ -5,17 +5,20 @@
 // the world says, so a restored process cannot differ, and its buffer is no part of the world.
 #include <fcntl.h>
 #include <stdio_ext.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <string>
 #include <string_view>
 #include <utility>
 
 #include "game/runtime/console.hpp"
 #include "game/runtime/constructors_input.hpp"
+#include "game/runtime/constructors_output.hpp"
 #include "game/runtime/leftovers.hpp"
 #include "game/runtime/open_files.hpp"
 
@@ -248,6 +251,30 @@ FILE* open_stream(const char* path, const char* mode, int slot = -1) {
   return opened < 0 ? nullptr : give_stream(file_in(static_cast<int>(opened)));
 }
 
+// With a `stream`, it does as freopen().
+FILE* open_stream_in_process(const char* path, const char* mode, FILE* stream = nullptr) {
+  const auto open = [&](const char* name, const char* how) {
+    return stream != nullptr ? __real_freopen(name, how, stream) : __real_fopen(name, how);
+  };
+  if (!is_engines_constructor() || path == nullptr || flags_of(mode) < 0) return open(path, mode);
+  const std::optional<int> other =
+      open_elsewhere(AT_FDCWD, path, flags_of(mode), kNewFilePermissions);
+  if (other && *other < 0) return nullptr;
+  FILE* opened = nullptr;
+  if (other) {
+    char name[32] = {};
+    std::snprintf(name, sizeof name, "/proc/self/fd/%d", *other);
+    std::string how = mode;
+    std::erase(how, 'x');  // It has just been made.
+    opened = open(name, how.c_str());
+    close(*other);
+  } else {
+    opened = open(path, mode);
+  }
+  if (opened != nullptr) note_opened_in_process(__real_fileno(opened));
+  return opened;
+}
+
 FILE* refuse(int reason) {
   errno = reason;
   return nullptr;
@@ -288,9 +315,8 @@ void detach_streams() { run_aside(detach_all); }
 extern "C" {
 
 FILE* __wrap_fopen(const char* path, const char* mode) {
-  const ConstructorsInput reads(
-      AT_FDCWD, path, process.is_constructing && *mode == 'r' && std::strchr(mode, '+') == nullptr);
-  return must_be_reproducible() ? open_stream(path, mode) : __real_fopen(path, mode);
+  const ConstructorsInput input(AT_FDCWD, path, process.is_constructing ? flags_of(mode) : -1);
+  return must_be_reproducible() ? open_stream(path, mode) : open_stream_in_process(path, mode);
 }
 ALIAS(fopen64, fopen);
 
@@ -303,7 +329,10 @@ FILE* __wrap_fdopen(int descriptor, const char* mode) {
 // The standard streams are the server's too, so they stay open.
 int __wrap_fclose(FILE* stream) {
   const int slot = slot_of(stream);
-  if (slot == FileHandle::kCount) return note_closed_stream(stream), __real_fclose(stream);
+  if (slot == FileHandle::kCount) {
+    if (owns_its_memory()) note_closed_in_process(stream->_fileno);
+    return note_closed_stream(stream), __real_fclose(stream);
+  }
   if (slot < 0 || !is_playing_here()) return 0;
   take_turn();
   run_aside(detach, slot);
@@ -312,7 +341,8 @@ int __wrap_fclose(FILE* stream) {
 }
 
 FILE* __wrap_freopen(const char* path, const char* mode, FILE* stream) {
-  if (!is_files(stream) && !must_be_reproducible()) return __real_freopen(path, mode, stream);
+  if (!is_files(stream) && !must_be_reproducible())
+    return open_stream_in_process(path, mode, stream);
   if (!is_files(stream) || path == nullptr || !is_playing_here()) return refuse(EACCES);
   __wrap_fclose(stream);
   return open_stream(path, mode, slot_of(stream));

@@ -207,6 +207,7 @@ void LiveRoom::resume(Bytes* readings) {
   game::GameIo& io = game_.io();
   if (!game_.owns_its_memory() || !game_.takes_readings()) return game_.resume();
   if (replay() != nullptr) {
+    io.note_served();
     io.begin_recorded({});
     io.take_offers(replay()->readings());
     return game_.resume();
