@@ -57,3 +57,21 @@ def test_a_rerun_ends_when_its_caller_hangs_up(make_cluster, tmp_path):
     wait_until(worker.children, "the worker has begun")
     client.connection.close()
     wait_until(lambda: not worker.children(), "the worker has given up", 90)
+
+
+@pytest.mark.parametrize("path", ["/api/v1/marks", "/"])
+def test_one_caller_behind_a_proxy_does_not_spend_the_others_allowance(make_cluster, path):
+    cluster = make_cluster(recorders=3, gateways=1)
+    proxy = Client(cluster)
+
+    def status(path, caller):
+        return proxy.send("GET", path, Authorization="", **{"X-Real-IP": caller}).status
+
+    assert any(status(path, "10.0.0.1") == 429 for _ in range(100_000))
+    for _ in range(1500):  # More than a burst.
+        status(path, "10.0.0.1")
+        assert status("/health", "10.0.0.1") == 200
+    for number in range(200):
+        for _ in range(5):
+            status(path, "10.0.0.1")
+        assert status("/", f"10.0.1.{number}") == 200

@@ -1,0 +1,14 @@
+# Behind a proxy, one script with an expired token got everybody 429
+Kind: security. State: fixed.
+
+**Found by** a model tester (proxy-shares-one-limit).
+
+**How it showed.** With the packaged `nginx.conf`, one machine polled 200 times a second. All others got 429 for the web page and for `/health`.
+
+**Cause.** All requests with no good token spent one allowance for each address, which was the proxy's.
+
+**Fix.** `/health` has no limit. Refusals and the page's files have allowances of their own. A proxy on the gateway's machine names the caller in `X-Real-IP`, as the packaged settings now do.
+
+**Cost.** A program on the gateway's machine can claim any address. Behind a proxy on another machine, callers still share the allowance for the page's files.
+
+**Test.** `test_one_caller_behind_a_proxy_does_not_spend_the_others_allowance` in `tests/e2e/cluster/test_http_connections.py`.
