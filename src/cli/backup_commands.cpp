@@ -38,14 +38,16 @@ Exit report(const Context& context, Json json, const std::string& sentences,
 }
 
 // Only a release moves a mark aside. One that the cluster merely lacks is what a backup is for.
-uint64_t set_released_aside(Context& context, const BackupFolder& folder) {
+std::vector<MarkId> marks_to_set_aside(Context& context, const BackupFolder& folder) {
   protocol::MarkFilter filter;
   filter.add_states(protocol::MarkSummary::RELEASED);
   const protocol::SearchMarks::Reply released = search_marks(context, filter);
-  if (!released.as_of().confirmed()) return 0;
-  return std::ranges::count_if(released.marks(), [&](const protocol::MarkSummary& summary) {
-    return folder.move_to(Shelf::kReleased, MarkId(summary.mark().id()));
-  });
+  std::vector<MarkId> marks;
+  if (!released.as_of().confirmed()) return marks;
+  for (const protocol::MarkSummary& summary : released.marks()) {
+    if (const MarkId mark(summary.mark().id()); exists(folder.file_of(mark))) marks.push_back(mark);
+  }
+  return marks;
 }
 
 struct Chosen {
@@ -101,18 +103,25 @@ struct Backup {
     rerun::BackupCounts counts;
     uint64_t released = 0;
     uint64_t pruned = 0;
-    try {
+    bool is_confirmed = is_list_confirmed;
+    const auto bring_up_to_date = [&] {
       back_up(marks, folder, jobs, counts);
+      for (const MarkId& mark : marks_to_set_aside(context, folder))
+        released += folder.move_to(Shelf::kReleased, mark) ? 1 : 0;
+      if (!back_up_revocations(cluster_of(context), folder, context.settings()))
+        is_confirmed = false;
+    };
+    try {
+      bring_up_to_date();
     } catch (const Error& error) {
       if (error.cause() != Cause::kDiskFull || !prunes) throw;
-      released = set_released_aside(context, folder);
-      pruned = prune(folder, jobs);
+      // There may be no room even for a name in released/.
+      const size_t before = folder.marks().size();
+      pruned = prune(folder, jobs, marks_to_set_aside(context, folder));
+      released += before - folder.marks().size();
       counts.unchanged = 0;
-      back_up(marks, folder, jobs, counts);
+      bring_up_to_date();
     }
-    released += set_released_aside(context, folder);
-    const bool is_confirmed =
-        back_up_revocations(cluster_of(context), folder, context.settings()) && is_list_confirmed;
     find_incomplete_marks(folder, Shelf::kMarks, jobs);
     if (prunes && is_confirmed && jobs.problems.empty()) pruned += prune(folder, jobs);
     find_incomplete_marks(folder, Shelf::kReleased, jobs);

@@ -145,10 +145,12 @@ void find_incomplete_marks(BackupFolder& folder, Shelf shelf, MarkJobs& jobs) {
   });
 }
 
-uint64_t prune(BackupFolder& folder, MarkJobs& jobs) {
+uint64_t prune(BackupFolder& folder, MarkJobs& jobs, std::vector<MarkId> not_set_aside) {
+  std::vector<MarkId> candidates = std::move(not_set_aside);
+  std::ranges::copy(folder.marks(Shelf::kReleased), std::back_inserter(candidates));
   std::mutex noting;
   std::set<MarkId> released;
-  jobs.run(folder.marks(Shelf::kReleased), [&](const Cluster& cluster, const MarkId& mark) {
+  jobs.run(candidates, [&](const Cluster& cluster, const MarkId& mark) {
     if (!is_still_released(cluster, mark)) return;
     const std::lock_guard lock(noting);
     released.insert(mark);
@@ -161,8 +163,10 @@ uint64_t prune(BackupFolder& folder, MarkJobs& jobs) {
         named.insert(id);
     }
   }
-  for (const MarkId& mark : released)
-    std::filesystem::remove(folder.file_of(mark, Shelf::kReleased));
+  for (const MarkId& mark : released) {
+    for (const Shelf shelf : {Shelf::kMarks, Shelf::kReleased})
+      std::filesystem::remove(folder.file_of(mark, shelf));
+  }
   for (const ObjectId& id : folder.objects().ids()) {
     if (!named.contains(id)) folder.objects().remove(id);
   }

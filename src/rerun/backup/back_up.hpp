@@ -25,7 +25,8 @@ void find_incomplete_marks(BackupFolder& folder, BackupFolder::Shelf shelf, Mark
 
 // Deletes the marks that were set aside and that the ledger still confirms as released, and the
 // objects that no other names. Returns how many marks. If the file of a mark that stays is damaged,
-// it throws kDamaged and deletes nothing.
-uint64_t prune(BackupFolder& folder, MarkJobs& jobs);
+// it throws kDamaged and deletes nothing. `not_set_aside` are taken from the other shelf in the
+// same way.
+uint64_t prune(BackupFolder& folder, MarkJobs& jobs, std::vector<MarkId> not_set_aside = {});
 
 }  // namespace tickrec::rerun

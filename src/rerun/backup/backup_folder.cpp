@@ -101,7 +101,8 @@ fs::path BackupFolder::file_of(const MarkId& mark, Shelf shelf) const {
 bool BackupFolder::move_to(Shelf shelf, const MarkId& mark) const {
   const fs::path from = file_of(mark, shelf == Shelf::kMarks ? Shelf::kReleased : Shelf::kMarks);
   if (!fs::exists(from)) return false;
-  fs::rename(from, file_of(mark, shelf));
+  if (std::rename(from.c_str(), file_of(mark, shelf).c_str()) != 0)
+    fail_errno("move " + printable(from.native()));
   sync_name(file_of(mark, shelf));
   return true;
 }

@@ -33,7 +33,7 @@ class BackupFolder {
 
   std::vector<MarkId> marks(Shelf shelf = Shelf::kMarks) const;
   std::filesystem::path file_of(const MarkId& mark, Shelf shelf = Shelf::kMarks) const;
-  // From the other shelf. False if it is not there.
+  // From the other shelf. False if it is not there. Even this can meet a full disk.
   bool move_to(Shelf shelf, const MarkId& mark) const;
   const std::filesystem::path& path() const { return path_; }
   ObjectFolder& objects() { return objects_; }

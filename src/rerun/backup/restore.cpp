@@ -21,6 +21,7 @@ using Described = protocol::DescribeMark::Reply;
 struct MarkProgress {
   bool is_released = false;
   bool has_changed = false;
+  bool has_window = false;                      // In the cluster.
   std::vector<protocol::RecorderInfo> holders;  // Of its window.
   std::vector<size_t> holds_left;               // Their places in its file.
   std::vector<StepRange> lost_windows;
@@ -111,6 +112,7 @@ os::Task<std::vector<Bytes>> read_objects(const ObjectFolder& objects, std::vect
   co_return contents;
 }
 
+// A hold that cannot be put back costs the mark nothing else. Its error is thrown at the end.
 class Restorer {
  public:
   Restorer(const Cluster& cluster, const MarkId& mark, BackupFolder& folder, unsigned copies,
@@ -131,21 +133,35 @@ class Restorer {
     state_.holders.assign(holders.begin(), holders.end());
     if (holders.empty()) state_.holders = neighbours.of(session);
     const std::vector<Hold> there = holds_in(cluster_, described, copies_);
+    state_.has_window = std::ranges::any_of(there, format::is_window, &Hold::purpose);
     for (size_t place = 0; place < copy_.holds.size(); ++place) {
       const Hold& hold = copy_.holds[place];
       if (std::ranges::any_of(there, std::bind_front(keep_the_same, std::cref(hold)))) continue;
-      format::is_window(hold.purpose()) ? put(hold) : state_.holds_left.push_back(place);
+      format::is_window(hold.purpose()) ? try_to_put(hold) : state_.holds_left.push_back(place);
     }
+    if (!state_.has_window && failure_) throw Error(*failure_);
     neighbours.note(session, state_.holders);
     put_edits(described);
     give_up_lost_windows(described);
+    if (failure_)
+      fail(failure_->cause(), "it is restored with its edits, but not all its steps: {}",
+           failure_->what());
   }
 
   void put_the_rest() {
-    for (const size_t place : state_.holds_left) put(copy_.holds.at(place));
+    for (const size_t place : state_.holds_left) try_to_put(copy_.holds.at(place));
+    if (failure_) throw Error(*failure_);
   }
 
  private:
+  void try_to_put(const Hold& hold) try {
+    // Each would wait for the same silent recorders.
+    if (!failure_ || failure_->cause() != Cause::kUnavailable) put(hold);
+  } catch (const Error& error) {
+    if (error.cause() == Cause::kDenied) throw;
+    if (!failure_ || error.cause() == Cause::kUnavailable) failure_ = error;
+  }
+
   void put(const Hold& hold) {
     protocol::HoldOrder order{.hold = hold,
                               .copies = copies_,
@@ -159,6 +175,7 @@ class Restorer {
     result.require_held();
     state_.has_changed = true;
     if (!format::is_window(hold.purpose())) return;
+    state_.has_window = true;
     state_.holders = result.holders;
     cluster_.real.run(protocol::note_saved(cluster_.gateways, order.hold, result.holders));
   }
@@ -214,6 +231,7 @@ class Restorer {
   const unsigned copies_;
   MarkProgress& state_;
   protocol::ObjectSender sender_;
+  std::optional<Error> failure_;
 };
 
 }  // namespace
@@ -231,7 +249,7 @@ RestoreCounts restore(const std::vector<MarkId>& marks, BackupFolder& folder, Ma
   }
   std::vector<MarkId> unfinished;
   for (const auto& [mark, state] : states) {
-    if (!state.holds_left.empty() && !jobs.problems.contains(mark)) unfinished.push_back(mark);
+    if (!state.holds_left.empty() && state.has_window) unfinished.push_back(mark);
   }
   jobs.run(unfinished, [&](const Cluster& cluster, const MarkId& mark) {
     try {

@@ -193,6 +193,23 @@ def test_damage_is_mended_or_named_and_costs_no_other_mark(make_small, folder):
     assert list(listed(new)) == [sound] and reruns(new, sound)
 
 
+def test_a_damaged_widening_costs_a_mark_nothing_else(make_small, folder):
+    old, new = make_small(), make_small()
+    session = Recorded(old, steps=20010, more=["--world-mb", 1]).session
+    mark = old.json("mark", session, "--step", 20000, "--before=1s")["id"]
+    old.tickrec("edit", mark, "--owner=ana", "--ticket=T-1")
+    back_up(old, folder)
+    of_the_window = set(objects_in(folder))
+    old.tickrec("mark", mark, "--before=10min")
+    wait_for_copies(old, mark)
+    back_up(old, folder)
+    for path in set(objects_in(folder)) - of_the_window:
+        path.write_bytes(b"rot")
+    problem, = recover(new, folder, code=REFUSED)["problems"]
+    assert listed(new)[mark]["facts"] == {"owner": "ana", "ticket": "T-1"} and reruns(new, mark)
+    assert "with its edits" in problem["why"]
+
+
 def test_runs_that_are_killed_carry_on_beside_a_live_room(make_small, folder):
     old, new = make_small(), make_small()
     marks = [mark for seed in range(3) for mark in record(old, 100, 200, seed=seed)]
