@@ -7,11 +7,16 @@ set(TICKREC_GAME_OPTIONS -g3 -gno-split-dwarf -fno-debug-types-section
   -ffunction-sections -fdata-sections -ftls-model=global-dynamic -mtls-dialect=gnu)
 set(TICKREC_GAME_CLANG_OPTIONS -fstandalone-debug -fdebug-macro)
 
+set(TICKREC_ARCHIVERS tickrec-gcc-ar tickrec-gcc-ranlib tickrec-llvm-ar tickrec-llvm-ranlib)
+
 function(tickrec_write_wrapper folder headers linker_scripts runtime marker server unrecorded)
   list(JOIN TICKREC_GAME_OPTIONS " " compile_options)
   list(JOIN TICKREC_GAME_CLANG_OPTIONS " " clang_options)
   configure_file(cmake/tickrec-cc.in ${folder}/tickrec-cc @ONLY)
   configure_file(cmake/tickrec-link.in ${folder}/tickrec-link @ONLY)
+  foreach(name ${TICKREC_ARCHIVERS})
+    configure_file(cmake/tickrec-archiver ${folder}/${name} COPYONLY)
+  endforeach()
 endfunction()
 
 tickrec_write_wrapper(bin ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/cmake
