@@ -1,5 +1,5 @@
 # A stream that only appends is said to be at its file's end
-Kind: wrong answer. State: open.
+Kind: wrong answer. State: partly fixed.
 
 **Found by** a model that read the code, the manual or the journal. Another wrote its test.
 
@@ -7,6 +7,10 @@ Kind: wrong answer. State: open.
 
 **Cause.** [Its position is not kept](append-offsets.md).
 
-**Fix.** None was tried in this round.
+**Fix.** It asks where its own descriptor is, which starts at the file's end as it is opened. An `OWN_MEMORY` engine's is still at the file's end:
+a restored engine opens its log again, and would otherwise ask what the room never did.
 
-**Test.** Expected to fail, in `tests/e2e/replay/test_open_reruns.py`: `test_a_stream_that_appends_keeps_its_own_position`.
+**Cost.** Games must be rebuilt.
+
+**Test.** `tests/e2e/replay/test_file_calls.py::test_a_stream_that_appends_keeps_its_own_position`, seen to fail without the fix.
+Expected to fail, in `test_open_reruns.py` beside it: `test_an_engines_stream_that_appends_keeps_its_own_position`.

@@ -113,6 +113,9 @@ MachineFiles::Result MachineFiles::open(const char* path, const Handle& file,
   Result result = outcome(fd);
   opened_.at(file.slot) = {path, file.flags, Fd(fd), ++opened_count_};
   opened_.at(file.slot).awaits_writer = (file.flags & O_NONBLOCK) == 0;
+  // For status_after_append().
+  opened_.at(file.slot).starts_at_end =
+      fd >= 0 && (flags & O_APPEND) != 0 && lseek(fd, 0, SEEK_END) >= 0;
   if (fd >= 0) move_readers(before, place);
   return result;
 }
@@ -437,7 +440,7 @@ MachineFiles::Result MachineFiles::status_of_open(const Handle& file) {
 MachineFiles::Result MachineFiles::status_after_append(const char* path, const Handle& file) {
   Result result = status(path, &file, true);
   const off_t end = lseek(descriptor(path, file), 0, SEEK_CUR);
-  if (result.error == 0 && end > 0)
+  if (result.error == 0 && (end > 0 || (end == 0 && opened_.at(file.slot).starts_at_end)))
     std::memcpy(&result.bytes[offsetof(ingame::FileStatus, size)], &end, sizeof end);
   return result;
 }

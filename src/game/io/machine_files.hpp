@@ -102,6 +102,7 @@ class MachineFiles {
     int write_error = 0;
     bool is_own = false;         // It is known not to be of a former room's file.
     std::string inherited_path;  // Until it is opened.
+    bool starts_at_end = false;
     bool awaits_writer = false;  // If it is a pipe, its open would have.
   };
 

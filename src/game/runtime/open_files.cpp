@@ -241,10 +241,13 @@ void find_folder_again(OpenFile& folder) {
 
 int64_t seek_file(OpenFile& file, int64_t offset, int whence) {
   if (file.has_no_offsets() || !process.may_change_world) return -ESPIPE;
-  // A log's stream is at the file's end. So is that of an engine which may have opened it again.
-  const bool is_log = (file.handle.flags & O_APPEND) != 0 && !file.can_read() &&
-                      ((file.has_stream && !file.was_put_back) || owns_its_memory());
-  const bool is_at_end = file.is_at_end || is_log;
+  const bool only_appends = (file.handle.flags & O_APPEND) != 0 && !file.can_read();
+  // An engine may have opened its log again, and gone to an old place.
+  const bool is_log = only_appends && owns_its_memory();
+  // fopen() starts it at the end, which is asked for only when it is needed.
+  const bool is_as_opened =
+      only_appends && file.has_stream && file.offset == 0 && !file.was_put_back;
+  const bool is_at_end = file.is_at_end || is_log || is_as_opened;
   int64_t base = whence == SEEK_CUR ? file.offset : 0;
   if (whence == SEEK_END || (whence == SEEK_CUR && is_at_end)) {
     FileStatus status{};
@@ -262,7 +265,7 @@ int64_t seek_file(OpenFile& file, int64_t offset, int whence) {
     return -EINVAL;
   }
   if ((file.handle.flags & O_APPEND) != 0 && (whence != SEEK_CUR || offset != 0))
-    file.was_put_back = whence != SEEK_END || offset != 0;
+    file.was_put_back = whence != SEEK_END || offset != 0 || place == 0;
   return move_to(file, place);
 }
 

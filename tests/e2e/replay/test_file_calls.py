@@ -151,3 +151,20 @@ def test_a_stream_that_appends_tells_where_it_was_put(tmp_path, monkeypatch):
         if (n == 3) expect(7), rewind(log), expect(0), fseek(log, 0, SEEK_END), expect(7);
         """, headers=["cstdio", "cstdlib"]))
     assert shop.json("rerun", shop.play(game, 10))["verdict"] == "identical"
+
+
+def test_a_stream_that_appends_keeps_its_own_position(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    shop = Workshop(tmp_path)
+    game = shop.build(world("FILE *ours, *theirs, *later;", """
+        const auto expect = [](FILE* log, long place) { if (ftell(log) != place) abort(); };
+        const auto put = [](FILE* log, const char* text) { fputs(text, log), fflush(log); };
+        if (n == 1) ours = fopen("log", "a"), theirs = fopen("log", "a"), put(ours, "abc");
+        if (n == 2) expect(theirs, 0), later = fopen("log", "a"), put(theirs, "defg");
+        if (n == 3 || n == 4) expect(ours, 3), expect(theirs, 7), expect(later, 3);
+        if (n == 5) fseek(ours, 0, SEEK_END), expect(ours, 7), fclose(fopen("log", "w"));
+        if (n == 6) expect(ours, 7), fseek(ours, 0, SEEK_END), expect(ours, 0);
+        if (n == 7) put(ours, "hi"), expect(ours, 2), ours = nullptr;
+        """, headers=["cstdio", "cstdlib"]))
+    assert shop.json("rerun", shop.play(game, 10))["verdict"] == "identical"
+    assert (tmp_path / "log").read_text() == "hi"

@@ -50,13 +50,15 @@ def test_an_engine_that_has_read_too_much_needs_no_start(shop):
     assert shop.json("rerun", file)["checkpoint_step"] > 0
 
 
-def test_a_stream_that_appends_keeps_its_own_position(shop):
-    built = shop.build(world("long at = 0;", """
+def test_an_engines_stream_that_appends_keeps_its_own_position(shop):
+    built = shop.build(engine("", """
         if (n != 5) return;
         FILE *ours = fopen("log", "a"), *theirs = fopen("log", "a");
         fputs("abc", ours), fflush(ours), fputs("defg", theirs), fflush(theirs);
-        at = ftell(ours);""", headers=["cstdio"]))
-    assert shop.json("inspect", shop.play(built, 10), "at")["value"] == 3
+        if (ftell(ours) != 3) fclose(fopen("wrong", "w"));""", "#include <cstdio>"),
+                       options=["--tickrec-own-memory"])
+    shop.play(built, 10)
+    assert not (shop.folder / "wrong").exists()
 
 
 def test_the_doctor_keeps_a_game_from_writing_files(shop):
