@@ -1,5 +1,5 @@
 # A take-over of a taken-over session lost what the first had written
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed.
 
 **Found by** a model tester of [the fix](take-over-enters-live-folder.md) that caused it.
 
@@ -16,8 +16,8 @@ Four more were mended later:
 - `..` may mean what lies beside the new server's folder, or beside the old one's. To go by the old one's path was undone, as `absolute("../a")` then missed the game's own change. A file now keeps whichever of the two places it got first.
 - The start folder and one that the game entered have one stand-in. They now stay apart if they have a name in common.
 
-Namesakes that are made after the take-over [stay apart too](new-namesakes-become-one-file.md). A whole path that leaves the new folder by `..`, as `canonical` makes one, now means what the relative one does. A folder above the start still has two places, so its listing lacks the new files that were made by its other path.
+Namesakes that are made after the take-over [stay apart too](new-namesakes-become-one-file.md). A whole path that leaves the new folder by `..`, as `canonical` makes one, now means what the relative one does. A folder above the start still has two places, and its listing has the new files of both.
 
 **Cost.** A take-over needs the folders of the rooms before it. Each part of a path takes a few system calls.
 
-**Test.** `test_a_second_take_over_finds_the_files_as_the_first_left_them` and the cases from `listing` to `moved`, `rotated`, `over_folder`, `renamed_folder` and `other_kind` of `test_its_copies_are_whole`, in `tests/e2e/replay/test_take_over_files.py`. Each was seen to fail without the fix, for at least one kind of path. The case `listing_above` of `test_a_copy_is_the_same_file_by_every_name` is expected to fail.
+**Test.** `test_a_second_take_over_finds_the_files_as_the_first_left_them` and the cases from `listing` to `moved`, `rotated`, `over_folder`, `renamed_folder` and `other_kind` of `test_its_copies_are_whole`, in `tests/e2e/replay/test_take_over_files.py`. Each was seen to fail without the fix, for at least one kind of path. So were `listing_above` and `listing_whole` of `test_a_copy_is_the_same_file_by_every_name`.

@@ -483,12 +483,29 @@ FormerFolders::Entries FormerFolders::former_entries(const char* folder) const {
   return places && type_of(visible(*places)) == S_IFDIR ? former_entries(*places) : Entries();
 }
 
+void FormerFolders::add_entries_by_other_path(const Path& folder, Entries& entries) const {
+  const std::optional<Places>& base = entered_ ? entered_ : start_;
+  if (!base || elsewhere_.empty()) return;
+  bool was_absolute = false;
+  const Path whole = in_plain_folder(folder / ".", was_absolute);
+  Entries others;
+  for (const Path& other : {base->former / whole.lexically_relative(base->own),
+                            base->own / whole.lexically_relative(base->former)})
+    add_entries(elsewhere_ / tidy(other).relative_path(), others);
+  for (const auto& [name, unused] : others) {
+    const auto places = places_of(folder / name);
+    if (const unsigned type = places ? type_of(places->own) : 0; type != 0)
+      entries[name] = IFTODT(type);
+  }
+}
+
 std::optional<FormerFolders::Entries> FormerFolders::all_entries(const char* folder) const {
   const bool is_unfit = !unfit_.empty() && real(folder) == unfit_ && !stand_in_of(unfit_);
   const auto places = places_of((is_unfit ? here_ : Path(folder)) / ".");
   if (!places || (!is_unfit && formers_of(*places).empty())) return std::nullopt;
   Entries entries = former_entries(*places);
   add_entries(places->own, entries);
+  add_entries_by_other_path(folder, entries);
   if (places->own == here_) entries.erase(kElsewhere);
   if (is_unfit) add_entries(unfit_, entries);
   entries["."] = entries[".."] = DT_DIR;

@@ -85,6 +85,8 @@ class FormerFolders {
   std::vector<Path> formers_of(const Places& places) const;
   Path visible(const Places& places) const;
   Entries former_entries(const Places& places) const;
+  // The files that own_place_of() finds in the folder's other place.
+  void add_entries_by_other_path(const Path& folder, Entries& entries) const;
   // Whether this room has neither made nor removed it.
   bool is_untouched(const Path& own) const;
   // False if it is, or has, a database that cannot be copied whole now.

@@ -26,7 +26,6 @@ HELPERS = """
     void say(const auto&... parts) { ((std::cout << "found ") << ... << parts) << std::endl; }"""
 HEADERS = ["dirent.h", "fcntl.h", "filesystem", "fstream", "iostream", "sqlite3.h", "sys/file.h",
            "sys/stat.h", "unistd.h"]
-TWO_FOLDERS = pytest.mark.xfail(strict=True, reason="journal/bugs/second-take-over-loses-files.md")
 
 
 @pytest.fixture
@@ -422,17 +421,20 @@ def test_a_take_over_may_return_to_an_earlier_ones_folder(shop, monkeypatch, fir
     ('put("../a")', 'std::fstream(fs::canonical("../a")) << "b"; say(all("../a"))'),
     ('put("../a")', 'std::fstream(fs::absolute("../a")) << "b"; say(all("../a"))'),
     ('put("../a")', 'std::fstream("../a") << "b"; say(all(fs::canonical("../a")))'),
-    pytest.param('home = fs::current_path().parent_path()', """put(home + "/new"), put("../other");
+    ('home = fs::current_path().parent_path()', """put(home + "/new"), put("../other");
         int count = 0;
         for (auto& entry : fs::directory_iterator("..")) count += entry.path().filename() == "new";
-        say(count == 1 ? "bold" : "missed")""", marks=TWO_FOLDERS),
+        say(count == 1 ? "bold" : "missed")"""),
+    ('home = fs::current_path().parent_path()', """put("../new"); int count = 0;
+        for (auto& entry : fs::directory_iterator(home)) count += entry.path().filename() == "new";
+        say(count == 1 ? "bold" : "missed")"""),
     (f'put({ELSEWHERE} / "b"), home = fs::current_path(), chdir(({ELSEWHERE}).c_str())',
      'std::ofstream("a") << "bold"; put(home + "/a"), say(all("a"))'),
     (f'home = {ELSEWHERE}, put(home + "/b"), setenv("DATA", home.c_str(), 1)',
      'std::ofstream(home + "/a") << "bold"; put("data/a"), say(all(home + "/a"))')],
     ids=["hard_link", "truncated_link", "removed", "replaced", "namesakes", "above", "above_whole",
          "new_above", "new_whole", "canonical", "absolute", "canonical_copy", "listing_above",
-         "new_namesakes", "variable"])
+         "listing_whole", "new_namesakes", "variable"])
 def test_a_copy_is_the_same_file_by_every_name(shop, monkeypatch, first, later):
     assert found_after_taking_over(shop, monkeypatch, '""', first, later) == "bold"
 
