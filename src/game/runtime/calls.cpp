@@ -155,8 +155,17 @@ void save() {
   keep_engines_time();
 }
 
+// The log says whether the room did so, which one of 0.2.0 did not.
+void keep_constructors_rand() {
+  uint8_t is_kept = is_live_room() ? 1 : 0;
+  ask_loader(is_kept != 0 ? Request::kLogState : Request::kRecallState, "its constructors' dice", 0,
+             &is_kept, sizeof is_kept);
+  if (is_kept != 0) world_header().rand = process.constructors_rand;
+}
+
 void create(const Exchange& call) {
   ask_for_processor_model();
+  if (owns_its_memory()) keep_constructors_rand();
   start_world();
   WorldHeader& world = world_header();
   void* created = game.create(call.arguments[0], call.input, call.input_bytes);
@@ -220,6 +229,7 @@ void adopt(uint64_t constructor_bytes, uint64_t spare_bytes) {
   detach_streams();
   end_constructors_input();
   process.is_constructing = false;
+  process.outside_rand = process.constructors_rand;
   remember_first_state();
   tickrec_wipe_traces();
   return call.failure[0] == '\0';

@@ -41,6 +41,8 @@ struct Process {
   char* rest_of_tokens = nullptr;   // Where strtok() goes on. Each call starts with none.
   void* own_state = nullptr;        // Of a game that owns its memory.
   uint64_t saved_bytes = 0;         // By the save that is running.
+  // An engine's constructors have the first, which the other and a new world go on from.
+  RandState constructors_rand{}, outside_rand{};
 };
 extern Process process;
 

@@ -18,9 +18,9 @@ constexpr uint32_t kLag = 3;
 constexpr uint32_t kNumbersThrownAway = 10 * kWords;
 
 RandState& state() {
-  static RandState outside;
   take_turn();
-  if (!must_be_reproducible() || !process.may_change_world) return outside;
+  if (is_engines_constructor() && lane().outside_depth == 0) return process.constructors_rand;
+  if (!must_be_reproducible() || !process.may_change_world) return process.outside_rand;
   return owns_its_memory() ? world_header().rand : libc_rand;
 }
 

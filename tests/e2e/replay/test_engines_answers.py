@@ -1,4 +1,6 @@
 """A restored engine that owns its memory gets again what the room read or drew."""
+import ctypes
+
 import pytest
 
 from harness import BIN
@@ -243,3 +245,16 @@ def test_a_constructor_may_act_on_what_it_has_found(shop, tmp_path, work):
         int done = [] {{ {work} return 1; }}();"""))
     for flags in ([], ["--from", 0]):
         assert shop.json("rerun", file, *flags)["verdict"] == "identical"
+
+
+def test_rand_goes_on_from_where_the_constructors_left_it(shop):
+    libc = ctypes.CDLL(None)
+    libc.srand(55), libc.rand()
+    shop.env["SEED"] = "55"
+    file = play(shop, engine("", f"if (n == 1 && rand() == {libc.rand()}) put(\"right\", 'y');" +
+                             "drops = {rand()};", FILES + """
+        struct Dice { Dice() { srand(atoi(getenv("SEED"))), rand(); } } dice;"""))
+    assert (shop.folder / "right").exists()
+    del shop.env["SEED"]
+    for start in 0, 60:
+        assert shop.json("rerun", file, "--from", start)["verdict"] == "identical"
