@@ -32,4 +32,4 @@ and keep their addresses in a graft. OpenArena's one-line fix is in its module, 
 - `regcomp` did not re-run, and the cause was not in it. It called `iswupper`, whose writes were not declared, so the write marks were removed. That looks for a debugger, which
   the sandbox refuses, and the game saw the `EACCES`. Any game could have met it.
 - To learn what else a server may want of libc, one program imported the 728 names that are commonest on a Debian machine, and the doctor listed those that it refused.
-  `gettext`, `err`, regular expressions and fortified `asprintf` came from that list. `strptime`, `sysinfo`, `statfs` and `open_memstream` are still refused, by name.
+  `gettext`, `err`, regular expressions and fortified `asprintf` came from that list. `sysinfo` and `open_memstream` are still refused, by name.

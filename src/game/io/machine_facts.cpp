@@ -1,5 +1,6 @@
 #include "game/io/machine_facts.hpp"
 
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 #include <sys/utsname.h>
 #include <unistd.h>
@@ -26,6 +27,15 @@ Result text_or(const char* text, int error) {
   return text != nullptr ? Result{0, text} : Result{error};
 }
 
+Result disk_space(const char* path) {
+  struct statvfs space{};
+  struct statfs system{};
+  if (statvfs(path, &space) != 0 || statfs(path, &system) != 0) return {errno};
+  Result result = bytes_of(space);
+  std::memcpy(&result.bytes[ingame::kFileSystemTypeAt], &system.f_type, sizeof(uint32_t));
+  return result;
+}
+
 const char* variable_in(const char* subject) { return subject + 1; }
 
 }  // namespace
@@ -37,10 +47,8 @@ Result ask_machine(Fact fact, const char* subject) {
       return realpath(subject, path.data()) != nullptr ? Result{0, path.data()} : Result{errno};
     case Fact::kLinkTarget:
       return readlink(subject, path.data(), PATH_MAX) >= 0 ? Result{0, path.data()} : Result{errno};
-    case Fact::kDiskSpace: {
-      struct statvfs space{};
-      return statvfs(subject, &space) == 0 ? bytes_of(space) : Result{errno};
-    }
+    case Fact::kDiskSpace:
+      return disk_space(subject);
     case Fact::kVariable:
       return text_or(std::getenv(variable_in(subject)), ENOENT);
     case Fact::kSystemValue:
@@ -64,6 +72,7 @@ Result ask_machine(Fact fact, const char* subject) {
     case Fact::kState:
     case Fact::kNames:
     case Fact::kIdentity:
+    case Fact::kOtherModule:
       break;
   }
   return {ENOSYS};

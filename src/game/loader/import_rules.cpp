@@ -88,6 +88,10 @@ constexpr std::array kWrappedLately{
         "sem_@(init|destroy|getvalue|post|?(try|clock)wait) clock_nanosleep prctl "
         "syscall"},
     WrappedLately{"tickrec_shared_pages", "msync"},
+    WrappedLately{"__wrap_strptime", "strptime"},
+    WrappedLately{"__wrap_statfs", "statfs"},
+    WrappedLately{"__wrap_fstatfs", "fstatfs"},
+    WrappedLately{"__wrap_fstatvfs", "fstatvfs"},
     WrappedLately{"tickrec_ask_loader", "m@(map?(64)|unmap|remap|protect|advise)"},
     WrappedLately{
         "tickrec_open_files",

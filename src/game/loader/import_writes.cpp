@@ -196,7 +196,7 @@ constexpr std::array kRules = std::to_array<Rule>({
      "sem_getvalue "
      "pthread_attr_getdetachstate ",
      structures<1>},
-    {" fstatat inet_ntop inet_pton ", structures<2>},
+    {" fstatat inet_ntop inet_pton strptime ", structures<2>},
     {" glob ", structures<3>},
     {" gettimeofday ", structures<0, 1>},
     {" wcrtomb ", structures<0, 2>},

@@ -93,13 +93,14 @@ enum class Request : uint32_t {
   // Does the request that `size` names, unrecorded, if it must not be done to the path itself.
   // Otherwise it gives -ENOSYS. For kOpen, `file` has only flags, and it gives a real descriptor.
   kConstructorsChange,
+  kCheckModule,  // Fails if the file is not a server's module of that `number`, or a copy of it.
 };
 
 // What else a game can ask about its machine. The values are stored, so they never change.
 enum class Fact : uint8_t {
   kRealPath = 1,
   kLinkTarget = 2,
-  kDiskSpace = 3,    // A struct statvfs.
+  kDiskSpace = 3,    // A struct statvfs, with the type at kFileSystemTypeAt.
   kVariable = 4,     // The path is a dollar sign and its name.
   kSystemValue = 5,  // The path is a word, a space and a name of sysconf(). An int64_t.
   kSystemNames = 6,  // A struct utsname.
@@ -114,7 +115,11 @@ enum class Fact : uint8_t {
   kInput = 14,
   kAccount = 15,
   kInterfaces = 16,
+  kOtherModule = 17,
 };
+
+// Where glibc 2.39 has f_type, of 4 bytes. Earlier ones, and 0.2.0, leave zeros there.
+constexpr size_t kFileSystemTypeAt = 88;
 
 // For kLogState: the standard streams' formats before a step, and after one that changed them.
 constexpr const char* kConsoleSubject = "its console";

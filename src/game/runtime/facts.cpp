@@ -1,7 +1,6 @@
 // getcwd(), getenv(), getpid() and their like: questions to the machine, whose answers a room
 // records.
 #include <fcntl.h>
-#include <sys/statvfs.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
@@ -18,7 +17,6 @@
 REAL(getcwd);
 REAL(realpath);
 REAL(readlinkat);
-REAL(statvfs);
 REAL(getenv);
 REAL(secure_getenv);
 REAL(setenv);
@@ -138,12 +136,6 @@ ssize_t __wrap_readlink(const char* path, char* to, size_t room) {
   return __wrap_readlinkat(AT_FDCWD, path, to, room);
 }
 
-int __wrap_statvfs(const char* path, struct statvfs* out) {
-  const ConstructorsInput input;
-  if (!is_recorded()) return __real_statvfs(path, out);
-  return std::min(to_int(ask_fact(Fact::kDiskSpace, path, out, sizeof *out)), 0);
-}
-
 char* __wrap_getenv(const char* name) {
   const ConstructorsInput input;
   return is_recorded() ? ask_variable(name) : __real_getenv(name);
@@ -212,7 +204,6 @@ ALIAS(__realpath_chk, realpath);
 ALIAS(__readlink_chk, readlink);
 ALIAS(__readlinkat_chk, readlinkat);
 ALIAS(__gethostname_chk, gethostname);
-ALIAS(statvfs64, statvfs);
 ALIAS(__sysconf, sysconf);  // Behind PTHREAD_STACK_MIN and CLK_TCK.
 
 }  // extern "C"

@@ -62,3 +62,47 @@ def test_an_import_that_ends_the_write_marks_leaves_errno_alone(servers):
           const int order = compare("1.9", "1.10");
           printf("%d %d\\n", order < 0, errno);
         }"""))
+
+
+def test_strptime_is_as_in_utc(servers):
+    program = servers.build_text("server.cpp", """
+        #include <cstdio>
+        #include <ctime>
+        #include <initializer_list>
+        tm at;
+        int main() {
+          const char* const cases[][2] = {
+              {"2020-03-04 05:06 PM", "%Y-%m-%d %I:%M %p"}, {"x", "%s"}, {"13", "%m"},
+              {"Tue, 9 Feb 21 +0130!", "%a, %d %b %y %z"},
+              {"at 1700000000 or 7", "at %s or %H"}, {"%s 86400", "%%s %s"}};
+          for (const auto [text, format] : cases) {
+            const char* const end = strptime(text, format, &(at = {}));
+            for (const long part : {end ? end - text : -1, timegm(&at), at.tm_gmtoff})
+              printf("%ld ", part);
+          }
+        }""")
+    servers.env["TZ"] = "UTC"
+    wanted = servers.expect_as_plain(program).stdout
+    servers.env["TZ"] = "AAA-5"
+    assert servers.record(program).stdout == wanted
+
+
+def test_statfs(servers):
+    servers.expect_as_plain(servers.build_text("server.cpp", """
+        #include <fcntl.h>
+        #include <sys/statvfs.h>
+        #include <sys/vfs.h>
+        #include <cerrno>
+        #include <cstdio>
+        struct statfs disk;
+        struct statvfs space;
+        void say(int result) {
+          printf("%d %lx %ld %ld %lx %d\\n", result < 0 ? errno : 0, disk.f_type, disk.f_bsize,
+                 disk.f_namelen, disk.f_flags, disk.f_bavail > 0);
+        }
+        int main() {
+          say(statfs(".", &disk)), say(statfs("/proc", &disk)), say(statfs("missing", &disk));
+          const int file = open("save", O_CREAT | O_WRONLY, 0600);
+          say(fstatfs(file, &disk)), say(fstatfs(99, &disk));
+          remove("save"), say(fstatvfs(file, &space)), printf("%lu\\n", space.f_namemax);
+        }"""))

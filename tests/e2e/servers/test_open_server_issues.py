@@ -14,7 +14,6 @@ SERVER = """
 #include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
-#include <sys/vfs.h>
 #include <tickrec/server.h>
 #include <time.h>
 #include <unistd.h>
@@ -37,14 +36,6 @@ def judge(servers, command, source, edits, *flags, options=()):
     file = servers.record(build(servers, source, *options)).file
     patch = build(servers, edited(source, *edits), *options)
     return servers.json(command, file, "--build", patch, *flags, code=None)["verdict"]
-
-
-@pytest.mark.parametrize("call", ['struct tm at; strptime("2020", "%Y", &at);',
-                                  'struct statfs disk; statfs(".", &disk);'],
-                         ids=["strptime", "statfs"])
-def test_a_server_may_call(servers, call):
-    done = servers.record(build(servers, edited(SERVER, "/* start */", call)), code=None)
-    assert done.returncode == 0 and "cannot be re-run" not in done.stderr
 
 
 def test_an_endless_loop_on_another_thread_makes_a_hangs_mark(servers):
