@@ -12,8 +12,9 @@ list(APPEND archives tickrec_server tickrec_unrecorded)
 install(TARGETS ${archives} DESTINATION lib)
 install(TARGETS tickrec tickrec-ingame EXPORT tickrec RUNTIME DESTINATION bin ARCHIVE DESTINATION lib)
 install(TARGETS tickrec-mark EXPORT tickrec RUNTIME DESTINATION libexec/tickrec)
-install(PROGRAMS ${PROJECT_BINARY_DIR}/installable/tickrec-cc
-  ${PROJECT_BINARY_DIR}/installable/tickrec-link DESTINATION bin)
+foreach(name tickrec-cc tickrec-link ${TICKREC_ARCHIVERS})
+  install(PROGRAMS ${PROJECT_BINARY_DIR}/installable/${name} DESTINATION bin)
+endforeach()
 add_custom_target(tickrec_installable)
 add_dependencies(tickrec_installable ${archives} tickrec tickrec-ingame tickrec-mark)
 install(DIRECTORY include/tickrec DESTINATION include)
@@ -26,5 +27,5 @@ write_basic_package_version_file(tickrec-config-version.cmake COMPATIBILITY Same
 install(FILES ${PROJECT_BINARY_DIR}/tickrec-config.cmake
   ${PROJECT_BINARY_DIR}/tickrec-config-version.cmake
   cmake/tickrec_add_game.cmake cmake/game_exports.ld cmake/game_sections.ld cmake/function_entry.specs
-  cmake/bind_names.awk
+  cmake/bind_names.awk cmake/late_bindings.awk
   DESTINATION ${package_folder})

@@ -1,12 +1,14 @@
 # A recorded server's modules and their libraries end in another order
-Kind: wrong answer. State: open.
+Kind: wrong answer. State: fixed.
 
 **Found by** a model that read the generated servers' comparison, which sorts those lines.
 
 **How it showed.** In seed 1 of `libraries`, two parts printed their destructors' lines earlier than in a plain run.
 
-**Cause.** Not traced.
+**Cause.** Modules ended before the program's libraries, those with most needs first. glibc sorts all files as one list, in the order of their loading, by what each needs and whose names it has taken.
 
-**Fix.** None was tried.
+**Fix.** `loading.cpp` has one such order for `dlclose` and `exit`. ELF does not specify it, so it is that of glibc 2.36.
 
-**Test.** Expected to fail: `tests/e2e/servers/test_generated_servers.py::test_their_modules_end_in_the_loaders_order`.
+**Cost.** None.
+
+**Test.** `tests/e2e/servers/test_loading.py::test_modules_end_in_the_order_of_their_loading_after_the_libraries`, seen to fail without the fix. The generated servers' comparison no longer sorts any lines.

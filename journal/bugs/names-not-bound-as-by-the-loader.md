@@ -12,8 +12,8 @@ Libraries that did not need each other were set up in the opposite order. `dlsym
 Making names local was not enough, since another library may need them. Reading the hidden names from the program's symbols missed those that LTO had removed, so its objects are read too.
 
 A second tester found seven faults in this. A static of the program counted as a hidden name, so a library's global lost its own, and a patch to it was "Equivalent" (false-equivalent-new-mark). A copy of `stdout` counted as an old version (static-lua-older-version). Modules were closed before the libraries' destructors (exit-dlsym-null), and `atexit` did not go by the module (atexit-in-module-library).
-A library that two modules need was bound to the first that was named, even if that was never opened. And its row in the runtime's table made an unchanged build differ from a mark of 0.2.0. Those are mended. Two are not. The constructors of libraries that do not need each other now run in another order, so such a build differs at step 0 from a mark of 0.2.0 (old-mark-two-libraries). And of two modules with one unique symbol, the first that is named is kept loaded, and not the first that is opened (second-module-singleton).
+A library that two modules need was bound to the first that was named, even if that was never opened. And its row in the runtime's table made an unchanged build differ from a mark of 0.2.0. Those are mended. So are [old-mark-two-libraries](old-mark-two-libraries.md), [second-module-singleton](second-module-singleton.md) and most of [library-of-two-modules](library-of-two-modules.md).
 
-**Cost.** Linking runs a few more `nm` and `objcopy`. If two modules need one library, both use its definitions, though the loader would prefer the module's: `test_a_module_outranks_a_library_that_another_module_needs_too` is expected to fail. If it calls a name that both define, the link is refused.
+**Cost.** Linking runs a few more `nm` and `objcopy`.
 
 **Test.** `tests/e2e/servers/test_linking.py`, from `test_a_library_does_not_get_a_name_that_the_program_hides` on, and `test_generated_servers.py`.

@@ -6,6 +6,7 @@
 #include "game/instrument/instruction_stubs.hpp"
 #include "game/instrument/piece_finder.hpp"
 #include "game/instrument/section.hpp"
+#include "game/instrument/slots.hpp"
 
 namespace {
 
@@ -19,7 +20,8 @@ constexpr const char* kUsage =
     "       tickrec-mark pieces LIBRARY SECTION MAP LINKED\n"
     "                                             list what it is made of, for grafts. LINKED is "
     "it without stubs\n"
-    "tickrec-cc runs it for you.\n";
+    "       tickrec-mark slots OBJECT             have a server's library use its slots\n"
+    "tickrec-cc and tickrec-link run it for you.\n";
 
 void measure_stubs(const elf::File& library, const char* output) {
   const auto [stub_bytes, place_bytes] = marks::InstructionStubs(library).room_needed();
@@ -63,7 +65,8 @@ void list_pieces(const elf::File& library, const std::filesystem::path& path, co
 }
 
 int arguments_of(std::string_view job) {
-  return job == "stubs" ? 1 : job == "room" || job == "marks" ? 2 : job == "pieces" ? 4 : -2;
+  if (job == "stubs" || job == "slots") return 1;
+  return job == "room" || job == "marks" ? 2 : job == "pieces" ? 4 : -2;
 }
 
 }  // namespace
@@ -75,6 +78,10 @@ int main(int argc, char** argv) {
     return 2;
   }
   try {
+    if (job == "slots") {
+      write_file(argv[2], marks::with_slots(read_file(argv[2])));
+      return 0;
+    }
     const elf::File library(read_file(argv[2]));
     if (job == "room") measure_stubs(library, argv[3]);
     if (job == "stubs") insert_stubs(library, argv[2]);

@@ -99,6 +99,7 @@ constexpr CallRule kRules[] = {
     {.request = Request::kSlice, .ask = calls::slice},
     {.request = Request::kConstructorsInput, .ask = calls::constructors_input},
     {.request = Request::kConstructorsChange, .ask = calls::constructors_change},
+    {.request = Request::kCheckModule, .ask = calls::check_module},
 };
 // clang-format on
 static_assert(std::ranges::is_sorted(kRules, {}, &CallRule::request));

@@ -22,6 +22,11 @@ SocketOwner& socket_owner() {
   return owner;
 }
 
+ModuleJudge& module_judge() {
+  static ModuleJudge judge;
+  return judge;
+}
+
 IoQuestion question_for(Fact fact, const char* subject, uint64_t version) {
   return {ReadingKind::kFact, subject, version, static_cast<uint64_t>(fact)};
 }
@@ -42,6 +47,7 @@ std::optional<Result> work_outside(IoSource& io, const IoCall& call, const auto&
 }  // namespace
 
 void set_socket_owner(SocketOwner owner) { socket_owner() = std::move(owner); }
+void set_module_judge(ModuleJudge judge) { module_judge() = std::move(judge); }
 
 namespace calls {
 
@@ -84,6 +90,15 @@ int64_t sync_outside(IoSource& io, const IoCall& call) {
   return logged != io.state.answers.end() ? logged->second.error : 0;
 }
 
+// Only a refusal is logged, so a patch to a module is not taken for another one.
+int64_t check_module(IoSource& io, const IoCall& call) {
+  const IoQuestion question = question_for(Fact::kOtherModule, call.path, 0);
+  if (io.is_live() && module_judge() && !io.state.answers.contains(question) &&
+      !module_judge()(call.path, call.number))
+    keep(io, question, ENOEXEC);
+  return io.state.answers.contains(question) ? -ENOEXEC : 0;
+}
+
 // Rule 36: a re-run is given the inputs that the live room decoded, whatever it decodes itself.
 int64_t put_input(IoSource& io, const IoCall& call) {
   std::deque<Bytes>& inputs = io.state.decoded_inputs;
@@ -120,7 +135,11 @@ int64_t take_input(IoSource& io, const IoCall& call) {
   }
   const auto next = state.answers.lower_bound(
       question_for(Fact::kInput, kInputsSubject, state.progress.next_input));
-  if (next == state.answers.end() || next->first > now) return 0;
+  if (next == state.answers.end() || next->first > now) {
+    // By itself, it would be given the input that it has put.
+    state.input_use.has_taken_undecoded |= !is_after_step && !state.own_untaken_inputs.empty();
+    return 0;
+  }
   state.progress.next_input = next->first.version + 1;
   if (!io.is_live()) note_taken(state, next->second.bytes);
   return call.give(next->second.bytes);

@@ -13,11 +13,16 @@ using SocketOwner = std::function<MachineFiles::Result(BytesView request)>;
 // For the process's one game. With none, as under the doctor, every request seems to work.
 void set_socket_owner(SocketOwner owner);
 
+// Whether the file at that path is the server's module of that number. With none, any file is.
+using ModuleJudge = std::function<bool(const char* path, uint64_t number)>;
+void set_module_judge(ModuleJudge judge);
+
 namespace calls {
 
 int64_t socket(IoSource& io, const IoCall& call);
 int64_t look_up_host(IoSource& io, const IoCall& call);
 int64_t sync_outside(IoSource& io, const IoCall& call);
+int64_t check_module(IoSource& io, const IoCall& call);
 int64_t put_input(IoSource& io, const IoCall& call);
 int64_t take_input(IoSource& io, const IoCall& call);
 

@@ -16,6 +16,16 @@ constexpr size_t kLargestOverIpv6 = 65'527;
 
 // The clients of an earlier host that this one has not heard from. No socket sends to them.
 Lasting<std::set<wire::Address>> former_clients;
+// The server sent to these before it heard from them, so they are its services and not its clients.
+Lasting<std::set<wire::Address>> services;
+constexpr size_t kMostServices = 4096;
+
+void note_if_service(const wire::Address& address) {
+  if (services->size() < kMostServices && !services->contains(address) &&
+      std::ranges::none_of(Socket::all(),
+                           [&](const auto& socket) { return socket.second->has_heard(address); }))
+    services->insert(address);
+}
 
 class DatagramSocket final : public Socket {
  public:
@@ -63,6 +73,7 @@ class DatagramSocket final : public Socket {
     if (const auto client = clients_.find(to); client != clients_.end()) {
       tickrec_send(client->second, bytes.data(), bytes.size());
     } else if (!former_clients->contains(to)) {
+      note_if_service(to);
       order_host(wire::Order::Kind::kSendTo, id(), {wire::bytes_of(to), bytes});
     }
     note_sent(bytes.size());
@@ -86,6 +97,8 @@ class DatagramSocket final : public Socket {
     if (!can_send()) note_change();
   }
 
+  bool has_heard(const wire::Address& address) const override { return clients_.contains(address); }
+
   void take_peer(uint32_t client, const wire::Peer& peer) override {
     // A host that takes the world over knows none of its clients.
     if (const auto old = clients_.find(peer.remote); old != clients_.end()) forget(old->second);
@@ -100,11 +113,7 @@ class DatagramSocket final : public Socket {
       error_ = wire::take<int32_t>(data);
       return note_change();
     }
-    if (event == wire::Event::kNewHost) {
-      for (const auto& [address, number] : clients_) former_clients->insert(address);
-      // It has opened only its ports. Any other socket is made again as it next sends.
-      if (!is_port()) set_up_.local = {};
-    }
+    if (event == wire::Event::kNewHost) return meet_new_host();
     const auto sender = addresses_.find(client);
     if (sender == addresses_.end()) return;
     if (event == wire::Event::kLeave) return forget(client);
@@ -121,6 +130,18 @@ class DatagramSocket final : public Socket {
   };
 
   static bool can_send() { return room_to_send() >= kLargestOverIpv6; }
+
+  // It has opened only the ports, and connected none. Any other socket is made again as it sends.
+  void meet_new_host() {
+    for (const auto& [address, client] : std::map(clients_)) {
+      services->contains(address) ? forget(client) : void(former_clients->insert(address));
+    }
+    if (!is_port()) {
+      set_up_.local = {};
+    } else if (remote_.size > 0) {
+      error_ = -ask_host(wire::SocketRequest::Kind::kConnect, remote_);
+    }
+  }
 
   void forget(uint32_t client) {
     clients_.erase(addresses_.at(client));

@@ -6,7 +6,7 @@
 #include "game/server/config.hpp"
 #include "game/server/events.hpp"
 #include "game/server/lasting.hpp"
-#include "game/server/modules.hpp"
+#include "game/server/loading.hpp"
 #include "game/server/scheduler.hpp"
 #include "game/server/settings.hpp"
 
@@ -80,6 +80,7 @@ void take_action(const tickrec_action& action) {
 }
 
 void step(void* /*state*/, uint64_t /*number*/, const tickrec_action* actions, size_t count) {
+  fill_slots();
   begin_network_step();
   wake_all(&outside_events);
   offer_pending_signals();

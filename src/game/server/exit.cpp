@@ -1,6 +1,7 @@
 // A server's exit ends its threads and tells the host. The process goes on, so a re-run passes it.
 #include "game/server/exit.hpp"
 
+#include <algorithm>
 #include <cstdio>
 #include <vector>
 
@@ -8,7 +9,10 @@
 #include "game/runtime/process.hpp"
 #include "game/server/host_orders.hpp"
 #include "game/server/lasting.hpp"
+#include "game/server/loading.hpp"
 #include "game/server/scheduler.hpp"
+
+extern "C" [[gnu::visibility("hidden")]] void* __dso_handle;  // The program's, and its libraries'.
 
 namespace tickrec::ingame {
 namespace {
@@ -19,32 +23,45 @@ struct ExitHandler {
   const void* module;
 };
 
-// They are kept apart from the handlers, so that a patch's world compares with one of 0.2.0.
-struct ExitStage {
-  void (*run)(const void*);
-  const void* argument;
-  size_t earlier_handlers;
-};
-Lasting<std::vector<ExitStage>> exit_stages;
+// How many of the handlers each stage ends after. It is kept apart from them, so that a patch's
+// world compares with one of 0.2.0.
+Lasting<std::vector<size_t>> exit_stages;
 
 Lasting<std::vector<ExitHandler>> exit_handlers;
 Lasting<std::vector<void (*)()>> quick_exit_handlers;
 
-}  // namespace
-
-void add_exit_stage(void (*run)(const void*), const void* argument) {
-  exit_stages->push_back({run, argument, exit_handlers.is_made() ? exit_handlers->size() : 0});
-}
-
-void run_exit_handlers(const void* module, size_t spared) {
+// `is_due` is given a handler and its stage.
+void run_those(const auto& is_due) {
   // A handler may add others.
-  for (size_t index = exit_handlers->size(); index-- > spared;) {
+  for (size_t index = exit_handlers->size(); index-- > 0;) {
     const ExitHandler handler = (*exit_handlers)[index];
-    if (module != nullptr && handler.module != module) continue;
+    const auto later_ends = std::ranges::upper_bound(*exit_stages, index);
+    if (!is_due(handler, static_cast<size_t>(later_ends - exit_stages->begin()))) continue;
     exit_handlers->erase(exit_handlers->begin() + static_cast<ptrdiff_t>(index));
+    std::for_each(later_ends, exit_stages->end(), [](size_t& end) { --end; });
     handler.run(handler.argument);
     index = exit_handlers->size();
   }
+}
+
+}  // namespace
+
+void run_exit_handlers(const void* module) {
+  run_those([=](ExitHandler one, size_t) { return module == nullptr || one.module == module; });
+}
+
+void run_exit_stage(size_t stage) {
+  run_those([=](ExitHandler one, size_t its_stage) {
+    return its_stage == stage && (one.module == nullptr || one.module == &__dso_handle);
+  });
+}
+
+void run_latest_exit_handlers() {
+  run_those([](ExitHandler, size_t stage) { return stage == exit_stages->size(); });
+}
+
+void end_exit_stage() {
+  exit_stages->push_back(exit_handlers.is_made() ? exit_handlers->size() : 0);
 }
 
 extern "C" {
@@ -80,12 +97,7 @@ int __wrap___cxa_at_quick_exit(void (*run)(), void* /*module*/) {
 [[noreturn]] void __wrap_exit(int code) {
   if (is_in_outside_job()) exit_outside_job(__wrap_exit, code);
   destroy_thread_locals();
-  while (!exit_stages->empty()) {
-    const ExitStage stage = exit_stages->back();
-    exit_stages->pop_back();
-    run_exit_handlers(nullptr, stage.earlier_handlers);
-    stage.run(stage.argument);
-  }
+  end_loaded_files();
   run_exit_handlers(nullptr);
   std::fflush(nullptr);
   __wrap__exit(code);

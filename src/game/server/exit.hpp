@@ -4,11 +4,16 @@
 
 namespace tickrec::ingame {
 
-// exit() calls it after the handlers that are added later, and before those that there are now.
-void add_exit_stage(void (*run)(const void*), const void* argument);
+// Each of these runs some of the handlers that atexit() and its kin have added, last first.
+// Those of a module. Null means everyone's.
+void run_exit_handlers(const void* module);
+// Those that were added in a stage, but for modules'. Stages are numbered from 0.
+void run_exit_stage(size_t stage);
+// Those that have been added since the last stage ended.
+void run_latest_exit_handlers();
 
-// Runs what a module has registered to run as it is closed, last first. Null means everyone's.
-void run_exit_handlers(const void* module, size_t spared = 0);
+void end_exit_stage();
+
 // Ends the calling outside job, whose owner then makes that call. Only a server that has such jobs
 // links it.
 [[gnu::weak, gnu::visibility("hidden"), noreturn]] void exit_outside_job(void (*call)(int),

@@ -34,6 +34,7 @@ class Socket : public Description {
   // `client` is this socket, or one of its peers.
   virtual void take_event(wire::Event /*event*/, uint32_t /*client*/, std::string_view /*data*/) {}
   virtual void take_peer(uint32_t /*client*/, const wire::Peer& /*peer*/) {}
+  virtual bool has_heard(const wire::Address& /*sender*/) const { return false; }
 
   uint32_t id() const { return set_up_.id; }
   int family() const { return set_up_.family; }

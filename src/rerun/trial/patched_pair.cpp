@@ -303,8 +303,8 @@ class PatchedPair {
   void doubt_other_inputs(Step step) {
     report_.doubt = {
         Doubt::Kind::kDecoder,
-        fmt::format("in step {} the patch gives other bytes to tickrec_put_input(), "
-                    "but a re-run can only take the inputs that the live room decoded.",
+        fmt::format("in step {} the patch gives other bytes to tickrec_put_input(), or takes them "
+                    "sooner, but a re-run can only take the inputs that the live room decoded.",
                     step),
         "Make the change after tickrec_take_input(), or record the patched server. If "
         "an input has padding, clear it."};

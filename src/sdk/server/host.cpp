@@ -6,6 +6,7 @@
 #include "base/text.hpp"
 #include "game/io/server_calls.hpp"
 #include "game/io/thread_pacer.hpp"
+#include "sdk/server/named_modules.hpp"
 #include "sdk/server/watchers.hpp"
 
 namespace tickrec::server {
@@ -51,6 +52,7 @@ Host::Host(const HostOptions& options) : watched_client_(options.watched_client)
     deliver(messages_so_far());
     return network_.answer(wire::take<wire::SocketRequest>(request));
   });
+  game::set_module_judge(std::bind_front(&NamedModules::is_copy, NamedModules(options.room.game)));
   tickrec_room_options room = options.room;
   Bytes config = options.config.pack();
   if (const auto resume = room::Resume::from_environment(room))
@@ -66,6 +68,7 @@ Host::Host(const HostOptions& options) : watched_client_(options.watched_client)
 
 Host::~Host() {
   game::set_socket_owner(nullptr);
+  game::set_module_judge(nullptr);
   game::ThreadPacer::of_process().configure(period_, nullptr);
 }
 
@@ -75,6 +78,7 @@ int Host::run() {
   if (std::getenv(room::kResumeVariable) != nullptr) {
     network_.take_over(recorded_ports());
     room_->add({.kind = static_cast<uint16_t>(wire::Event::kNewHost)});
+    is_new_host_ = true;
   }
   for (;;) {
     deliver(messages_so_far());
@@ -93,7 +97,7 @@ void Host::play_step() {
   StepInput input([this](const Action& action) { room_->add(action); });
   terminal_.receive(input);
   take_answers(input);
-  network_.receive(input);
+  if (!std::exchange(is_new_host_, false)) network_.receive(input);
   delivered_bytes_ = 0;
   room_->step();
   send_replies();

@@ -51,6 +51,7 @@ class Host {
   capture::Clock::time_point due_;
   std::optional<capture::Clock::time_point> unanswered_since_;
   size_t delivered_bytes_ = 0;
+  bool is_new_host_ = false;  // The next step connects the sockets again, so it gets no packets.
   std::optional<int> exit_code_;
   std::vector<std::pair<uint32_t, Bytes>> presses_;  // Of this step, by player.
   uint64_t press_count_ = 0;

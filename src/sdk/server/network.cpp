@@ -39,6 +39,7 @@ void Network::take_over(const wire::Ports& ports) {
     if (port.id == 0) continue;
     sockets_[port.id] = {open_port(port), port.type == SOCK_DGRAM ? Socket::Kind::kDatagrams
                                                                   : Socket::Kind::kListener};
+    sockets_[port.id].is_only_reopened = true;
   }
 }
 
@@ -61,6 +62,10 @@ game::MachineFiles::Result Network::answer(const wire::SocketRequest& request) {
   }
   if (request.socket.type == SOCK_DGRAM) {
     socket.kind = Socket::Kind::kDatagrams;
+    // What it has taken until now was from anyone.
+    for (int count = 0; socket.is_only_reopened && count < kMostDatagrams; ++count) {
+      if (wire::Address sender; receive_from(fd, buffer_, sender) == -EAGAIN) break;
+    }
   } else if (request.kind != kBind) {
     socket.kind = request.kind == kListen ? Socket::Kind::kListener : Socket::Kind::kConnecting;
   }
@@ -102,6 +107,7 @@ void Network::catch_up(StepInput& input) {
 
 void Network::attend(uint32_t id, Socket& socket, int events, StepInput& input) {
   using enum Socket::Kind;
+  socket.is_only_reopened = false;
   if (socket.kind == kConnecting && events != 0) {
     socket.kind = kConnection;
     socket.error = pending_error(socket.fd.get());

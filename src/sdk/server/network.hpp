@@ -40,6 +40,7 @@ class Network {
 
     Fd fd;
     Kind kind = Kind::kIdle;
+    bool is_only_reopened = false;  // By take_over(), and not read yet.
     bool is_paused = false;
     bool has_ended_input = false;
     bool is_stalled = false;

@@ -252,25 +252,34 @@ def test_the_first_link_may_fold_functions(servers):
     servers.expect_as_plain(servers.folder / "server")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_another_file_of_a_modules_name_is_not_taken_for_it(servers):
     shell(servers, """mkdir 1 2; for n in 1 2; do $CC -shared -DN=$n game.c -o $n/game.so; done
-          $CC -DIN_ENGINE=0 main.c -o server""", main=OPENS_EACH, shared="",
-          game="int play(void) { return N; }")
-    done = servers.record(servers.folder / "server", servers.folder / "2/game.so", code=None,
+          $CC main.c -o server""", game="int play(void) { return N; }", main="""#include <dlfcn.h>
+              int main(int count, char** paths) { return dlopen(paths[1], RTLD_NOW) ? 0 : 7; }""")
+    done = servers.record(servers.folder / "server", servers.folder / "2/game.so", code=7,
                           flags=[f"--module={servers.folder}/1/game.so"])
-    assert done.stdout != "1 0\n"
+    assert "2/game.so, which was not named with --module" in done.stderr
+    servers.expect_exact(done.file)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_cmake_may_optimise_across_a_static_library(servers):
+def test_but_an_installed_copy_is(servers):
+    shell(servers, """$CC -shared game.c -o game.so; $CC -DIN_ENGINE=0 main.c -o server
+          install -Ds game.so lib/game.so""", main=OPENS_EACH, shared="",
+          game="int play(void) { return 1; }")
+    servers.expect_as_plain(servers.folder / "server", servers.folder / "lib/game.so",
+                            flags=[f"--module={servers.folder}/game.so"])
+
+
+@pytest.mark.parametrize("compiler", ["gcc", "clang-19"])
+def test_cmake_may_optimise_across_a_static_library(servers, compiler):
     (servers.folder / "CMakeLists.txt").write_text("""cmake_minimum_required(VERSION 3.20)
         project(server C)
         set(CMAKE_INTERPROCEDURAL_OPTIMIZATION ON)
         add_library(rules STATIC rules.c)
         add_executable(server main.c)
         target_link_libraries(server rules)""")
-    make(servers, 1, "cmake -G Ninja . && ninja")
+    make(servers, 1, f"CC='tickrec-cc --server {compiler}' cmake -G Ninja . && ninja")
+    servers.expect_as_plain(servers.folder / "server")
 
 
 def two_modules_with_a_library(servers, base, game):
@@ -288,15 +297,22 @@ def test_a_library_shares_its_singleton_with_the_second_of_two_modules(servers):
     servers.expect_as_plain(servers.folder / "server", servers.folder / "game2.so", flags=flags)
 
 
-def test_a_library_that_calls_back_into_either_of_two_modules_is_refused(servers):
+def test_a_library_may_call_back_into_either_of_two_modules(servers):
     flags = two_modules_with_a_library(
         servers, "int rule(void); int ask(void) { return rule(); }",
         "int ask(void); int rule(void) { return N; } int play(void) { return ask(); }")
+    servers.expect_as_plain(servers.folder / "server", servers.folder / "game2.so",
+                            servers.folder / "game1.so", flags=flags)
+
+
+def test_one_that_has_the_address_of_eithers_variable_is_refused(servers):
+    flags = two_modules_with_a_library(
+        servers, "extern int rule; int* rules = &rule; int ask(void) { return *rules; }",
+        "int ask(void); int rule = N; int play(void) { return ask(); }")
     done = servers.tickrec("record", *flags, "--", servers.folder / "server", code=COULD_NOT_RUN)
-    assert "calls rule, which two of its modules define" in done.stderr
+    assert "address of rule, which two of its modules define" in done.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_a_module_outranks_a_library_that_another_module_needs_too(servers):
     flags = two_modules_with_a_library(
         servers, "int rule(void) { return 0; } int ask(void) { return rule(); }",

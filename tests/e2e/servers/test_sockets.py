@@ -2,6 +2,8 @@
 import re
 import socket
 
+import pytest
+
 from harness import wait_until
 from ports import free_ports
 from servers import session_in
@@ -136,3 +138,76 @@ def test_no_socket_of_a_take_over_sends_to_an_old_client(servers):
         taken.stop()
         player.sendto(b"mine", player.getsockname())
         assert player.recv(9) == b"mine"
+
+
+def take_over_after(word, servers, live):
+    """Waits until the new server has played on, and gives the live one's last frame."""
+    frame = number_after(word, live)
+    wait_until(lambda: f"frame {frame + 9}\n" in live.output.read_text(), "it has played")
+    live.stop()
+    taken = servers.start("rerun", session_in(live.folder), "--to", frame + 3, "--take-over",
+                          "--trust", "--", "tickrec", "record", "--folder", "sessions")
+    wait_until(lambda: f"frame {frame + 9}\n" in taken.output.read_text(), "it has played on")
+    return int(re.findall(r"frame (\d+)\n", live.output.read_text())[-1])
+
+
+def bound_socket():
+    bound = socket.socket(type=socket.SOCK_DGRAM)
+    bound.bind(("127.0.0.1", 0))
+    bound.settimeout(120)
+    return bound
+
+
+FRAMES = 'for (int frame = 0;; printf("frame %d\\n", ++frame), usleep(33000))'
+
+
+def test_a_take_over_connects_each_clients_socket_again(servers):
+    live = servers.start_recording(build(servers, """
+        int open_shared() {
+          const int port = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0), yes = 1;
+          setsockopt(port, SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
+          return bind(port, address, size) == 0 ? port : -1;
+        }
+        int main(int, char** words) {
+          here.sin_port = htons(atoi(words[1]));
+          setvbuf(stdout, nullptr, _IOLBF, 0);
+          int door = open_shared(), player = -1;
+          """ + FRAMES + """ {
+            sockaddr_in from;
+            if (recvfrom(door, bytes, 1, 0, (sockaddr*)&from, &size) == 1) {
+              if (player < 0) connect(player = open_shared(), (sockaddr*)&from, size);
+              printf("welcomed %d\\n", frame);
+              sendto(door, "w", 1, 0, (sockaddr*)&from, size);
+            }
+            if (recv(player, bytes, 1, 0) == 1) send(player, "p", 1, 0);
+          }
+        }"""), port := free_ports())
+    number_after("frame", live)
+    with bound_socket() as player, bound_socket() as newcomer:
+        player.sendto(b"h", ("127.0.0.1", port))
+        assert player.recv(9) == b"w"
+        take_over_after("welcomed", servers, live)
+        newcomer.sendto(b"h", ("127.0.0.1", port))
+        player.sendto(b"h", ("127.0.0.1", port))
+        assert player.recv(9) == b"p" and newcomer.recv(9) == b"w"
+
+
+@pytest.mark.parametrize("own", ["socket(AF_INET, SOCK_DGRAM, 0)", "open_port(SOCK_DGRAM)"])
+def test_a_take_over_goes_on_sending_to_the_servers_service(servers, own):
+    with bound_socket() as service:
+        live = servers.start_recording(build(servers, f"""
+            int main(int, char** words) {{
+              const int port = atoi(words[1]);
+              here.sin_port = htons(atoi(words[2]));
+              const int link = {own};
+              setvbuf(stdout, nullptr, _IOLBF, 0);
+              here.sin_port = htons(port), connect(link, address, size);
+              {FRAMES} {{
+                send(link, &frame, sizeof frame, 0);
+                if (recv(link, bytes, 1, MSG_DONTWAIT) == 1) printf("answered %d\\n", frame);
+              }}
+            }}"""), service.getsockname()[1], free_ports())
+        service.sendto(b"y", service.recvfrom(9)[1])
+        last = take_over_after("answered", servers, live)
+        while int.from_bytes(service.recv(9), "little") < last + 5:
+            continue

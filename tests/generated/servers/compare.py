@@ -2,7 +2,6 @@
 """Generates servers, and compares what each prints by itself with what it prints when recorded."""
 import argparse
 import difflib
-import itertools
 import os
 import random
 import shutil
@@ -26,14 +25,7 @@ def shell(script, folder):
                           stdin=subprocess.DEVNULL, capture_output=True, check=False)
 
 
-def lines_of(done, modules):
-    """The order in which modules and their libraries end is not compared."""
-    runs = itertools.groupby(done.stdout.splitlines(), lambda line: line.endswith(("down", "ends")))
-    return [line for is_ending, lines in runs
-            for line in (sorted(lines) if is_ending and modules else lines)]
-
-
-def compare(kind, seed, folder, is_strict):
+def compare(kind, seed, folder):
     """Gives the outcome, and what shows it."""
     for files, script, modules in KINDS[kind].builds(random.Random(seed)):
         for name, text in files.items():
@@ -47,7 +39,7 @@ def compare(kind, seed, folder, is_strict):
         named = " ".join(f"--module {module}" for module in modules)
         recorded = shell(f"rm -rf kept; tickrec record --folder kept {named} -- ./server\n"
                          "tickrec rerun kept/*.tickrec --from 0 >&2", folder)
-        lines = [lines_of(done, modules and not is_strict) for done in (plain, recorded)]
+        lines = [done.stdout.splitlines() for done in (plain, recorded)]
         if recorded.returncode != 0 or lines[0] != lines[1]:
             lines = difflib.unified_diff(*lines, "plain", "recorded", n=0, lineterm="")
             return "differs", "\n".join(list(lines)[:8]) + "\n" + recorded.stderr[-600:]
@@ -56,7 +48,7 @@ def compare(kind, seed, folder, is_strict):
 
 def try_seed(options, seed):
     with tempfile.TemporaryDirectory() as folder:
-        outcome, detail = compare(options.kind, seed, Path(folder), options.strict)
+        outcome, detail = compare(options.kind, seed, Path(folder))
         if outcome in ("differs", "broken"):
             print(f"Seed {seed}: {outcome}\n{detail}", flush=True)
             if options.keep:
@@ -71,7 +63,6 @@ def main():
     parser.add_argument("count", type=int)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--keep", type=Path, help="a folder for the servers that fail")
-    parser.add_argument("--strict", action="store_true", help="also compare how modules end")
     options = parser.parse_args()
     with ThreadPoolExecutor(options.jobs) as pool:
         counts = Counter(pool.map(lambda seed: try_seed(options, seed),

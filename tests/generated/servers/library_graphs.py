@@ -64,12 +64,14 @@ def main_of(dice, modules):
             lines.append(f"  dlclose({handles.pop(dice.randrange(len(handles)))});")
             continue
         part = dice.choice(modules)
+        binding = dice.choice(["RTLD_NOW", "RTLD_LAZY"])
         handles.append(f"handle{number}")
-        lines += [f'  void* {handles[-1]} = dlopen("./{part.file}", RTLD_NOW);',
+        lines += [f'  void* {handles[-1]} = dlopen("./{part.file}", {binding});',
                   f'  ((void (*)())dlsym({handles[-1]}, "enter_{part.name}"))();']
         lines += [f'  printf("%d\\n", ((int (*)())dlsym({handles[-1]}, "{name}"))());'
                   for name in part.exported()[:1]]
-    return "\n".join([*lines, *(f"  dlclose({handle});" for handle in handles), "}\n"])
+    lines += [f"  dlclose({handle});" for handle in handles if dice.random() < 0.7]
+    return "\n".join([*lines, "}\n"])
 
 
 def builds(dice):
@@ -79,10 +81,6 @@ def builds(dice):
         parts.append(Part(dice, f"part{number}", dice.sample(parts, dice.randint(0, len(parts)))))
     server = Part(dice, "server", dice.sample(parts, dice.randint(0, min(2, len(parts)))))
     modules = dice.sample(parts, dice.randint(0, min(3, len(parts))))
-    loaded_late = [part for module in modules for part in module.loaded() - server.loaded()]
-    if len(loaded_late) > len(set(loaded_late)):  # A known issue, if they have names in common.
-        for part in set(loaded_late):
-            part.defined, part.used = [], ["++own", "++of_thread"]
     files = {f"{part.name}.cpp": part.source() for part in parts}
     files["server.cpp"] = server.source() + main_of(dice, modules)
     files["common.c"] = "int from_archive(void) { static int count; return ++count; }\n"

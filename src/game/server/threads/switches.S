@@ -121,6 +121,20 @@ tickrec_count_call:
   ret
   end __wrap___fentry__
 
+// Sets the flag at %r11, for a call that the dynamic loader would bind now: see linked_files.hpp.
+// Only a thread may, since a job's timing is not recorded.
+  function tickrec_note_lazy_call
+  cmp tickrec_counted_bottom(%rip), %rsp
+  jb 1f
+  cmp tickrec_counted_top(%rip), %rsp
+  jae 1f
+  cmpl $0, tickrec_lanes + LANE_OUTSIDE_DEPTH(%rip)
+  jne 1f
+  movb $1, (%r11)
+1:
+  ret
+  end tickrec_note_lazy_call
+
 #define KEPT_BYTES (80 + 16 * 16)
 
   function tickrec_interrupted
