@@ -6,6 +6,7 @@
 
 #include "ledger/judging.hpp"
 #include "ledger/row_value.hpp"
+#include "protocol/restored_edits.hpp"
 
 namespace tickrec::ledger {
 namespace {
@@ -405,6 +406,57 @@ TEST_F(Judge, PutsEditsThatARebuildLostBeforeThoseMadeSinceWhateverTheCalendars)
     *change.mutable_absorb()->add_rows() = to_row(key, value);
   for (int copy = 0; copy < 2; ++copy) make(change);
   EXPECT_THAT(history(), ElementsAre("ana", "bo", "cy"));
+}
+
+Change recovering(const std::string& key, const std::string& text, uint64_t as_of_unix_ms) {
+  Change change = setting(key, text);
+  change.mutable_edit()->set_nonce(protocol::nonce_to_restore(kMark.view(), as_of_unix_ms));
+  return change;
+}
+
+Change absorbing_edits(const Bench& other, uint64_t origin) {
+  Change change;
+  change.mutable_absorb()->set_origin(origin);
+  for (const auto& [key, value] : other.table.scan(kEditRows, end_of(kEditRows), SIZE_MAX))
+    *change.mutable_absorb()->add_rows() = to_row(key, value);
+  return change;
+}
+
+// A backup had "open".
+void edit_three_times(Bench& ledger) {
+  for (const char* status : {"open", "ignored", "fixed"}) {
+    ledger.context.unix_ms += 1000;
+    ledger.make(setting("status", status));
+  }
+}
+
+TEST(Absorb, ARecoveredValueIsOnlyAsRecentAsItsBackupWhicheverLedgerWins) {
+  for (const bool recovered_one_wins : {true, false}) {
+    Bench live, recovered;
+    edit_three_times(live);
+    recovered.context.unix_ms = live.context.unix_ms + 9000;
+    recovered.make(recovering("status", "open", live.context.unix_ms - 2000));
+    Bench& winner = recovered_one_wins ? recovered : live;
+    const Change change = absorbing_edits(recovered_one_wins ? live : recovered, 7);
+    for (int copy = 0; copy < 2; ++copy) winner.make(change);
+    EXPECT_THAT(winner.history(), ElementsAre("open", "ignored", "fixed"));
+  }
+}
+
+TEST(Absorb, AnEditThatARebuildLostOutranksAnOlderValueThatWasRecoveredSince) {
+  for (const bool is_edited_since : {false, true}) {
+    Bench lost, rebuilt;
+    edit_three_times(lost);
+    rebuilt.context.origin = 7;
+    rebuilt.context.rebuilt_after = rebuilt.context.entry = 5000;
+    rebuilt.make(recovering("status", "open", lost.context.unix_ms - 2000));
+    if (is_edited_since) rebuilt.make(setting("status", "duplicate"));
+    rebuilt.make(absorbing_edits(lost, 7));
+    const std::vector<std::string> history = rebuilt.history();
+    EXPECT_EQ(history.back(), is_edited_since ? "duplicate" : "fixed");
+    rebuilt.make(absorbing_edits(lost, 7));
+    EXPECT_EQ(rebuilt.history(), history);
+  }
 }
 
 Change absorbing_a_release(bool purge) {

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "ledger/judging.hpp"
+#include "protocol/restored_edits.hpp"
 
 // Takes over what a superseded ledger knew: one that was founded apart, or from before a rebuild.
 // Its versions and times mean nothing here. Nothing is purged on its word.
@@ -55,6 +56,30 @@ void put_edit(Judging& judging, const MarkId& id, const Bytes& key, EditRow edit
   add_edit(judging, id, key, edit);
 }
 
+// When a person set that value, which for a recovered one was before its backup.
+int64_t time_of(const MarkId& id, const EditRow& edit) {
+  const std::optional<uint64_t> as_of = protocol::restored_as_of(id.view(), edit.nonce());
+  return as_of ? static_cast<int64_t>(*as_of) : edit.stamp().unix_ms();
+}
+
+// All that was edited since the rebuild outranks it. But `recover` may have put an older value back
+// since, and then it is repeated after that. Such a repeat has this ledger's own origin.
+void take_edit_of_own_past(Judging& judging, const MarkId& id, const Bytes& key, EditRow edit) {
+  if (judging.rows.has(key)) return;
+  put_edit(judging, id, key, edit);
+  const auto edits = judging.rows.under<EditRow>(edits_prefix(id));
+  const auto last = std::find_if(edits.rbegin(), edits.rend(),
+                                 [&](const auto& row) { return row.second.key() == edit.key(); });
+  if (last == edits.rend() || last->first == key) return;
+  const EditRow& winner = last->second;
+  const bool is_a_copy = winner.origin() == judging.context.origin ||
+                         protocol::restored_as_of(id.view(), winner.nonce());
+  if (!is_a_copy || time_of(id, winner) >= time_of(id, edit)) return;
+  edit.set_origin(judging.context.origin);
+  const Bytes later = next_rank(judging.context, id, edits.size()) + edit.key();
+  put_edit(judging, id, later, std::move(edit));
+}
+
 // Only calendars can order it among this ledger's edits. Those of its own come in their order.
 void take_edit_made_apart(Judging& judging, const MarkId& id, EditRow edit) {
   const auto edits = judging.rows.under<EditRow>(edits_prefix(id));
@@ -62,7 +87,7 @@ void take_edit_made_apart(Judging& judging, const MarkId& id, EditRow edit) {
   const auto is_no_older = [&](const auto& row) {
     const EditRow& other = row.second;
     if (other.key() != edit.key()) return false;
-    if (other.origin() != edit.origin()) return other.stamp().unix_ms() >= edit.stamp().unix_ms();
+    if (other.origin() != edit.origin()) return time_of(id, other) >= time_of(id, edit);
     return other.stamp().unix_ms() == edit.stamp().unix_ms() && other.nonce() == edit.nonce() &&
            other.value() == edit.value();
   };
@@ -90,7 +115,7 @@ void apply(Judging& judging, const Absorb& absorb) {
     if (auto mark = row_under<MarkRow>(kMarkRows, MarkId::kSize, row)) {
       take_mark(judging, std::move(*mark));
     } else if (auto edit = row_under<EditRow>(kEditRows, MarkId::kSize, row)) {
-      is_own_past ? put_edit(judging, mark_in(key), key, std::move(*edit))
+      is_own_past ? take_edit_of_own_past(judging, mark_in(key), key, std::move(*edit))
                   : take_edit_made_apart(judging, mark_in(key), std::move(*edit));
     } else if (judging.rows.has(key)) {
       continue;

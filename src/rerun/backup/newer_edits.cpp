@@ -3,31 +3,22 @@
 #include <algorithm>
 #include <optional>
 
-#include "format/object.hpp"
+#include "protocol/restored_edits.hpp"
 
 namespace tickrec::rerun {
 namespace {
 
 using format::Fact;
 
-constexpr unsigned kTimeBits = 42;
-constexpr uint64_t kTimeMask = (uint64_t{1} << kTimeBits) - 1;
-
-uint64_t nonce_for(BytesView mark, uint64_t unix_ms) {
-  const ObjectId digest = format::object_id(fmt::format("{} {}", to_hex(mark), unix_ms));
-  return ByteReader(digest.view()).fixed<uint64_t>() << kTimeBits | unix_ms;
-}
-
-// The time of the newest edit of the backup that it came from. Nothing if a person made it.
+// Nothing if a person made it.
 std::optional<uint64_t> restored_as_of(const Fact& edit) {
   if (edit.id().size() != sizeof(uint64_t)) return std::nullopt;
-  const auto nonce = ByteReader(edit.id()).fixed<uint64_t>();
-  if (nonce != nonce_for(edit.mark(), nonce & kTimeMask)) return std::nullopt;
-  return nonce & kTimeMask;
+  return protocol::restored_as_of(edit.mark(), ByteReader(edit.id()).fixed<uint64_t>());
 }
 
 uint64_t time_of(const Fact& edit) {
-  return restored_as_of(edit).value_or(static_cast<uint64_t>(edit.unix_ms()) & kTimeMask);
+  return restored_as_of(edit).value_or(static_cast<uint64_t>(edit.unix_ms()) &
+                                       protocol::kRestoredTimeMask);
 }
 
 const Fact* latest(const std::string& key, const std::vector<Fact>& edits) {
@@ -37,10 +28,9 @@ const Fact* latest(const std::string& key, const std::vector<Fact>& edits) {
 
 }  // namespace
 
-uint64_t nonce_to_restore(const MarkId& mark, const std::vector<Fact>& backed_up) {
-  uint64_t unix_ms = 0;
-  for (const Fact& edit : backed_up) unix_ms = std::max(unix_ms, time_of(edit));
-  return nonce_for(mark.view(), unix_ms);
+uint64_t nonce_to_restore(const MarkId& mark, const std::string& key,
+                          const std::vector<Fact>& backed_up) {
+  return protocol::nonce_to_restore(mark.view(), time_of(*latest(key, backed_up)));
 }
 
 bool is_newer_in_backup(const std::string& key, const std::vector<Fact>& backed_up,

@@ -9,9 +9,9 @@
 // Tells whether a backup or a cluster has the later value of a mark's key. Edits are oldest first.
 namespace tickrec::rerun {
 
-// For the edit that restores `backed_up`. It tells later runs that no person made that edit, and
-// how recent its values are. See docs/formats/backup.md.
-uint64_t nonce_to_restore(const MarkId& mark, const std::vector<format::Fact>& backed_up);
+// For the edit that restores a key of `backed_up`: see protocol/restored_edits.hpp.
+uint64_t nonce_to_restore(const MarkId& mark, const std::string& key,
+                          const std::vector<format::Fact>& backed_up);
 
 // True if the cluster has no edit of the key, has gone back to one that the backup has left behind,
 // or has only what an older backup gave it. Whatever a person has set there since is never older.

@@ -180,24 +180,37 @@ class Restorer {
     cluster_.real.run(protocol::note_saved(cluster_.gateways, order.hold, result.holders));
   }
 
+  // Keys that were set at different times are restored by different edits, which keep those times.
   void put_edits(const Described& described) {
+    using protocol::EditMark;
     const std::vector<format::Fact> there(described.edits().begin(), described.edits().end());
     std::map<std::string, std::string> before = latest_values(there);
-    protocol::EditMark request;
-    request.set_mark(mark_.hex());
-    request.set_nonce(nonce_to_restore(mark_, copy_.edits));
+    std::vector<EditMark> requests;
     for (const auto& [key, value] : latest_values(copy_.edits)) {
       // Even a value that the cluster shows already: only its edit says how recent that is.
       if (!is_newer_in_backup(key, copy_.edits, there)) continue;
+      const uint64_t nonce = nonce_to_restore(mark_, key, copy_.edits);
+      const auto same_time = std::ranges::find(requests, nonce, &EditMark::nonce);
+      EditMark& request = same_time != requests.end() ? *same_time : requests.emplace_back();
+      request.set_mark(mark_.hex());
+      request.set_nonce(nonce);
       (*request.mutable_facts())[key] = value;
       (*request.mutable_was())[key] = before[key];
     }
-    if (request.facts().empty()) return;
-    protocol::GetVersion question;
-    question.set_for_marks(true);
-    request.set_version(cluster_.real.run(cluster_.gateways.call(question)).as_of().version());
-    cluster_.real.run(cluster_.gateways.call(request));
-    state_.has_changed = true;
+    // A status can end a duplicate, so the link to its original goes last.
+    const auto links = std::ranges::stable_partition(requests, [](const EditMark& request) {
+      return !request.facts().contains(protocol::kDuplicateOfKey);
+    });
+    for (EditMark& request : requests) {
+      protocol::GetVersion question;
+      question.set_for_marks(true);
+      request.set_version(cluster_.real.run(cluster_.gateways.call(question)).as_of().version());
+      const EditMark::Reply reply = cluster_.real.run(cluster_.gateways.call(request));
+      state_.has_changed = true;
+      if (!links.empty() && request.facts().contains("status") &&
+          protocol::value_of(reply.summary().facts(), protocol::kDuplicateOfKey).empty())
+        (*links.front().mutable_was())[protocol::kDuplicateOfKey] = "";
+    }
   }
 
   // A widening that is newer than the backup would keep the mark incomplete for ever.

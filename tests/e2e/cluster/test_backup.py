@@ -378,6 +378,31 @@ def test_a_wrong_or_busy_folder_is_left_alone(make_small, folder):
         assert "is using" in cluster.tickrec("backup", folder, code=REFUSED).stderr
 
 
+def test_an_edit_of_one_field_makes_no_other_newer(make_small, tmp_path):
+    first, second, third = make_small(), make_small(), make_small()
+    mark, = record(first, 100)
+    for name, status in ("near", "open"), ("far", "fixed"):
+        first.tickrec("edit", mark, "--status", status)
+        back_up(first, tmp_path / name)
+    recover(second, tmp_path / "near")
+    second.tickrec("edit", mark, "--owner=ana")
+    back_up(second, tmp_path / "near")
+    for name in "near", "far":
+        recover(third, tmp_path / name)
+    assert listed(third)[mark]["facts"] == {"owner": "ana", "status": "fixed"}
+
+
+def test_a_duplicate_is_recovered_though_its_status_was_set_apart(make_small, tmp_path):
+    old, new = make_small(), make_small()
+    mark, one, other = record(old, 100, 150, 200)
+    for name, original in ("first", one), ("second", other):
+        old.tickrec("edit", mark, "--status=open")
+        old.tickrec("edit", mark, "--duplicate-of", original)
+        back_up(old, tmp_path / name)
+        recover(new, tmp_path / name)
+        assert listed(new)[mark]["facts"] == listed(old)[mark]["facts"]
+
+
 def test_an_older_backup_revives_no_value_that_a_newer_one_has_left_behind(make_small, tmp_path):
     old, new = make_small(), make_small()
     mark, = record(old, 100)
