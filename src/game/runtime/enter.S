@@ -13,6 +13,7 @@
 // Naming a symbol of each brings these files into every link, which then drops what is unused. Else
 // libstdc++ would ask for them too late, and a game that links libm first would get glibc's maths.
   .globl __wrap_fma, __wrap_strftime, tickrec_complex_inverses, __wrap_pthread_create
+  .globl tickrec_long_logarithm
   .globl __wrap_open, __wrap_opendir, __wrap_time, __wrap_getrandom, __wrap_mmap
   .globl __wrap_mkdir, __wrap_fcntl, __wrap_getenv, __wrap_mkstemp, __wrap_glob, __wrap_fwrite
 

@@ -81,3 +81,19 @@ def test_the_doctor_does_not_blame_a_game_for_its_compilers_library(shop, more, 
         strfromf128(text, sizeof text, "%.1f", n);
         text[15] = point(); {more}""", NEWER_GCC, ["langinfo.h", "mutex"]))
     assert shop.json("doctor", game, "--steps", 20, code=None)["verdict"] == verdict
+
+
+@pytest.mark.parametrize("option", ["-O0", "-O2"])
+def test_clang_may_draw_real_numbers(shop, option):
+    """The wanted values are g++'s, which works logl() out as it compiles."""
+    game = shop.build(world("std::mt19937 dice{1}; double roll = 0;", """
+        volatile long double small = 0x1p-16400L, near = 1 + 0x1p-60L, ten = 10, zero = 0;
+        if (logl(ten) != 0x9.35d8dddaaa8ac17p-2L || logl(near) != 0xf.ffffffffffffff8p-64L ||
+            logl(small) != -16400 * 0xb.17217f7d1cf79acp-4L || !std::isinf(logl(zero)))
+          abort();
+        if (n == 1) roll = std::uniform_real_distribution<double>()(dice);
+        """, headers=["cmath", "random"]), compiler="clang++-19", options=[option])
+    file = shop.play(game, 10)
+    assert shop.json("rerun", file)["verdict"] == "identical"
+    assert shop.json("inspect", file, "roll")["value"] == 0.9971848082302656
+    shop.tickrec("doctor", game)
