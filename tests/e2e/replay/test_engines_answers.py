@@ -258,3 +258,11 @@ def test_rand_goes_on_from_where_the_constructors_left_it(shop):
     del shop.env["SEED"]
     for start in 0, 60:
         assert shop.json("rerun", file, "--from", start)["verdict"] == "identical"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_patch_whose_constructor_sets_a_variable_is_not_passed(shop):
+    source = engine("", 'drops = {getenv("HARD") ? 4 : 3};', FILES + "int done = 0;")
+    patch = build(shop, edited(source, "done = 0", 'done = setenv("HARD", "1", 0)'))
+    report = shop.json("rerun", play(shop, source), "--build", patch, code=None)
+    assert report["verdict"] in ("differs", "inconclusive")
