@@ -1,6 +1,7 @@
 #include "recorder/member/bin_purger.hpp"
 
 #include "base/log.hpp"
+#include "recorder/member/purge_choice.hpp"
 
 namespace tickrec::recorder {
 namespace {
@@ -61,15 +62,15 @@ void BinPurger::settle_young_holds() {
 std::vector<MarkId> BinPurger::choose_marks(std::optional<uint64_t> wanted_held_bytes) {
   note_freed();
   if (wanted_held_bytes)
-    return store_.holds.oldest_in_bin(bytes_over(*wanted_held_bytes), UINT64_MAX, kMostMarks);
+    return choose_to_purge(store_.holds, bytes_over(*wanted_held_bytes), UINT64_MAX);
   settle_young_holds();
   int64_t earned_bytes = earned_bytes_;
   for (const YoungHold& hold : young_holds_) earned_bytes -= static_cast<int64_t>(hold.bytes);
   if (!std::exchange(has_new_hold_, false) || earned_bytes <= 0) return {};
   // A quarter more, since marks are seldom of just one size.
-  return store_.holds.oldest_in_bin(
-      std::min<uint64_t>(earned_bytes, bytes_over(store_.most_bytes_with_bin())),
-      earned_bytes + earned_bytes / 4, kMostMarks);
+  return choose_to_purge(store_.holds,
+                         std::min<uint64_t>(earned_bytes, bytes_over(store_.most_bytes_with_bin())),
+                         earned_bytes + earned_bytes / 4);
 }
 
 os::Task<> BinPurger::run() {
@@ -88,6 +89,7 @@ os::Task<> BinPurger::run() {
 }
 
 os::Task<> BinPurger::purge(std::vector<MarkId> marks) {
+  marks.resize(std::min(marks.size(), kMostMarks));
   ledger::Change change;
   change.set_seen(watch_.entry());
   for (const MarkId& mark : marks) change.mutable_purge_early()->add_marks(mark.bytes());

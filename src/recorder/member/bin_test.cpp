@@ -223,6 +223,38 @@ TEST_F(Bin, RepairPurgesNothingAndANewMarkOnlyItsOwnSize) {
   EXPECT_EQ(purged(), 1);
 }
 
+TEST_F(Bin, ANewMarkPurgesFewOfTheMarksThatShareCheckpoints) {
+  constexpr size_t kSessions = 10;
+  constexpr size_t kMarksInSession = 10;
+  start(3);
+  Machine& machine = machines()[0];
+  std::vector<Keep> sessions;
+  while (sessions.size() < kSessions) sessions.push_back(new_keep(kMarkBytes));
+  // Each has its session's checkpoint, and a small object of its own.
+  for (size_t i = 0; i < kSessions * kMarksInSession; ++i) {
+    Keep next = sessions[i % kSessions];
+    os::Random& random = client.host().random;
+    format::Hold& hold = *next.mutable_hold();
+    hold.set_id(random.id<HoldId>().bytes());
+    hold.mutable_mark()->set_salt(random.bytes(8));
+    hold.mutable_mark()->set_id(
+        derive_mark_id(SessionId(hold.session().id()), hold.mark().salt()).bytes());
+    next.add_objects(random.bytes(100));
+    const format::Object own(*next.objects().rbegin());
+    *hold.add_pieces() = format::pack(format::Piece::SCREENSHOT, {}, {own}).piece;
+    ASSERT_EQ(keep(machine, next), Keep::Reply::HELD);
+    held.push_back(next);
+  }
+  for (const Keep& request : held) release(request);
+  size_t purged = 0;
+  for (int presses = 0; purged == 0 && presses < 20; ++presses) {
+    held_on(machine, kMarkBytes);
+    purged = count_purged();
+  }
+  EXPECT_GT(purged, 0U);
+  EXPECT_LE(purged, 2 * kMarksInSession);
+}
+
 TEST_F(Bin, ALoweredBudgetOrAFilledDiskPurgesNothing) {
   start(4);
   Machine& machine = non_keeper();

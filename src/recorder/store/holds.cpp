@@ -13,10 +13,6 @@ constexpr os::Duration kReservationLife = 30s;
 // Longer than a look-up asks around.
 constexpr os::Duration kMoveMemory = 10s;
 
-uint64_t record_footprint(const Copy& copy) {
-  return 2 * kEntryHeaderBytes + copy.record.payload_bytes() + sizeof(Receipt::Content);
-}
-
 // Field by field, since a copy of its pieces would cost more than all the rest.
 Bytes summarise(const format::Hold& hold) {
   format::Hold summary;
@@ -112,8 +108,12 @@ Copy::Copy(const format::Hold& hold, ObjectTable& objects)
   }
 }
 
+uint64_t Copy::record_footprint() const {
+  return 2 * kEntryHeaderBytes + record.payload_bytes() + sizeof(Receipt::Content);
+}
+
 uint64_t Copy::own_bytes() const {
-  uint64_t sum = record_footprint(*this);
+  uint64_t sum = record_footprint();
   for (const StoredObject* object : pins.objects())
     sum += object->held_pins == 1 ? object->footprint() : 0;
   return sum;
@@ -195,8 +195,8 @@ void Holds::review_receipt(Copy& copy) {
 
 void Holds::review_share(Copy& copy) {
   const bool outside = copy.is_set_outside_share || bin_.contains(copy.mark);
-  if (copy.pins.is_outside_share()) outside_record_bytes_ -= record_footprint(copy);
-  if (outside) outside_record_bytes_ += record_footprint(copy);
+  if (copy.pins.is_outside_share()) outside_record_bytes_ -= copy.record_footprint();
+  if (outside) outside_record_bytes_ += copy.record_footprint();
   copy.pins.set_outside_share(outside);
 }
 
@@ -213,8 +213,8 @@ void Holds::end(Copy& copy) {
   reserved_.erase(id);
   damaged_.erase(id);
   if (!by_mark_.contains(copy.mark)) bin_.erase(copy.mark);
-  record_bytes_ -= record_footprint(copy);
-  if (copy.pins.is_outside_share()) outside_record_bytes_ -= record_footprint(copy);
+  record_bytes_ -= copy.record_footprint();
+  if (copy.pins.is_outside_share()) outside_record_bytes_ -= copy.record_footprint();
   copies_.erase(id);
 }
 
@@ -349,42 +349,13 @@ uint64_t Holds::weigh(const std::set<MarkId>& marks) const {
     for (const HoldId& id : of_mark(mark)) {
       const Copy& copy = copies_.at(id);
       if (copy.pins.is_outside_share()) continue;
-      bytes += record_footprint(copy);
+      bytes += copy.record_footprint();
       for (const StoredObject* object : copy.pins.objects()) {
         if (++pins[object] == objects_.pins_within_share(*object)) bytes += object->footprint();
       }
     }
   }
   return bytes;
-}
-
-std::vector<MarkId> Holds::oldest_in_bin(uint64_t bytes, uint64_t most_bytes,
-                                         size_t most_marks) const {
-  std::set<std::pair<uint64_t, MarkId>> by_age;
-  for (const auto& [mark, version] : bin_) by_age.emplace(version, mark);
-  std::vector<MarkId> marks;
-  size_t useful_marks = 0;
-  uint64_t freed_bytes = 0;
-  std::unordered_map<const StoredObject*, uint32_t> pins;
-  for (const auto& [version, mark] : by_age) {
-    if (freed_bytes >= bytes) break;
-    const size_t useful_before = useful_marks;
-    marks.push_back(mark);
-    for (const HoldId& id : of_mark(mark)) {
-      for (const StoredObject* object : copies_.at(id).pins.objects()) {
-        if (++pins[object] < object->held_pins) continue;
-        freed_bytes += object->footprint();
-        useful_marks = marks.size();
-      }
-      freed_bytes += record_footprint(copies_.at(id));
-    }
-    if (freed_bytes > most_bytes) {
-      marks.resize(std::min(useful_before, most_marks));
-      return marks;
-    }
-  }
-  marks.resize(std::min(freed_bytes >= bytes ? marks.size() : useful_marks, most_marks));
-  return marks;
 }
 
 void Holds::require_same_session(const format::Hold& hold) const {
@@ -401,7 +372,7 @@ Copy& Holds::add(const format::Hold& hold) {
   by_mark_[copy.mark].insert(copy.id);
   by_session_[copy.session].insert(copy.id);
   reserved_.insert(copy.id);
-  record_bytes_ += record_footprint(copy);
+  record_bytes_ += copy.record_footprint();
   review_share(copy);
   return copy;
 }

@@ -72,6 +72,7 @@ struct Copy {
   bool sound() const { return record.synced() && pins.sound(); }
   // What it takes on disk, without what other holds have too.
   uint64_t own_bytes() const;
+  uint64_t record_footprint() const;
 
   HoldId id;
   MarkId mark;
@@ -157,9 +158,6 @@ class Holds {
   bool is_binned(const MarkId& mark) const { return bin_.contains(mark); }
   const std::map<MarkId, uint64_t>& bin() const { return bin_; }
   size_t binned() const { return bin_.size(); }
-  // The marks that were released first, as far as it takes to free `bytes`. It leaves out those at
-  // the end that would free no object, and stops before they would free over `most_bytes`.
-  std::vector<MarkId> oldest_in_bin(uint64_t bytes, uint64_t most_bytes, size_t most_marks) const;
   // By how much held_bytes() would fall without these marks.
   uint64_t weigh(const std::set<MarkId>& marks) const;
 
