@@ -1,5 +1,5 @@
 # A room that ends while a recorder is tight leaves fewer copies
-Kind: lost data. State: open.
+Kind: lost data. State: fixed.
 
 **Found by** a model that read the code, the manual or the journal. Another wrote its test.
 
@@ -7,6 +7,11 @@ Kind: lost data. State: open.
 
 **Cause.** The uplink [offers such a base again](passed-over-base-counts-as-copy.md) only while it runs.
 
-**Fix.** None was tried in this round. To wait would keep every ended room's uplink for as long as disks are full. Marks are not affected.
+**Fix.** A gateway notes each session that streams to a tight recorder. Once its room has ended, the repair of history copies whatever has too few copies, to any recorder that is not tight.
+The first version gave up when a recorder that no longer called itself tight evicted the copy at once. Now the job then waits for room to spare, for as long as the steps are kept anywhere.
+An uplink that waited would stay for as long as disks are full. A recorder that fetched the steps itself would forget them at the restart that raises its budget.
 
-**Test.** Expected to fail: `TightDisks.DISABLED_GetItTooThoughTheRoomHasEndedByThen`.
+**Cost.** Such sessions count as repairs that wait. As for all unmarked history, the job is only in gateways' memory: it goes if they all restart after the tight recorder has evicted the session or got room.
+Steps whose base all three recorders passed over have no copy to repair from. The recorders log them as evicted.
+
+**Test.** `TightDisksAndAnEndedRoom.*`. The first is the former expected failure, with a gateway added, since only gateways repair unmarked history.

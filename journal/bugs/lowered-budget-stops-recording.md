@@ -11,4 +11,7 @@ Kind: loss. State: fixed.
 
 **Cost.** A bin of last copies that is larger than the disk still keeps rooms and presses out, until `release --now`, as with `B=16MB` in that case. `Bin.PressesThatADiskRefusesAllTheSamePurgeNothing` has such a disk.
 
-**Test.** `Bin.OneThatNoLongerFitsAnywhereGivesWayToRooms`.
+To record there, a recorder would have to purge, or to grow past its budget. `status` used to advise a release, which frees nothing. It now says how much of the bin is too much, and names three ways out.
+On real processes, three recorders of 40 MB had 31 MB of released marks each. At 28, 20 and 16 MB the first press was saved within 0.6 s, and no mark was purged. At 8 MB it was saved once a recorder had been added.
+
+**Test.** `Bin.OneThatNoLongerFitsAnywhereGivesWayToRooms`, `NoRoom.StatusSaysHowToEmptyABinThatALoweredBudgetCannotHold` and `test_full_bins.py`.

@@ -7,9 +7,9 @@ Kind: loss. State: fixed.
 
 **Cause.** [Thinning](../thinning-the-bin.md) leaves some released marks one copy, and repair never takes room from a live mark. It came with that fix.
 
-**Fix.** Thinning now stops at two copies, unless a live room would otherwise lose its log or its press. So neither repair nor a drain puts a mark on one disk.
+**Fix.** Thinning now stops at two copies, unless a live room would otherwise lose its log or its press. So no thinning for repair or a drain puts a mark on one disk. A drain still can, if its recorder had one of two copies and no other has room.
 The other way is to even copies out, so that a live mark with one copy takes the room of another's third. That changes rule 14 for live marks, and was not built.
 
-**Cost.** A bin gives up a third of its room, and not two thirds. So at a very high `mark_share`, a drain can wait until the bin is emptied, and the case drain-waits-for-the-bin fails again. That has no expected failure.
+**Cost.** A bin gives up a third of its room, and not two thirds. So at a very high `mark_share`, a drain can [wait until the bin is emptied](drain-waits-for-the-bin.md), and says so.
 
 **Test.** `FullBins.LeaveNoRestoredMarkOnOneDisk`. `Bin.RepairTakesItsThirdCopiesButNeverItsSecond` replaces a test that asked for one copy.

@@ -70,13 +70,18 @@ struct Drain {
     request.set_change(Request::NONE);
     const os::Loop& clock = context.host().loop;
     os::Time explain_at = clock.now() + kStandstill;
-    for (os::Time heard = clock.now(); !no_wait && is_under_way(reply);) {
+    bool has_told_of_room = false;
+    for (os::Time heard = clock.now(); is_under_way(reply);) {
+      if (reply.marks_without_room() > 0 && !std::exchange(has_told_of_room, true))
+        co_await os::attempt(explain(context, "The drain has run out of room.", left(reply)));
+      if (no_wait) break;
       if (!reply.unheard()) heard = clock.now();
       if (clock.now() > heard + kUnheardPatience) break;
       const std::string was_left = left(reply);
       if (clock.now() >= explain_at) {
         explain_at = os::kNever;
-        co_await os::attempt(explain_standstill(context, was_left));
+        const std::string news = "Nothing has moved for " + format_duration(kStandstill) + ".";
+        co_await os::attempt(explain(context, news, was_left));
       }
       Context::progress(was_left);
       co_await os::sleep(context.host().loop, 500ms);
@@ -87,14 +92,14 @@ struct Drain {
     co_return reply;
   }
 
-  static os::Task<> explain_standstill(Context& context, std::string what_is_left) {
+  static os::Task<> explain(Context& context, std::string news, std::string what_is_left) {
     const protocol::GetStatus question;
     const protocol::GetStatus::Reply status = co_await context.gateways().call(question);
     Context::progress("");
     fmt::print(stderr,
-               "Nothing has moved for {}. {}. Their copies need other machines that have room, in "
+               "{} {}. Their copies need other machines that have room, in "
                "two zones if there are zones.\n",
-               format_duration(kStandstill), what_is_left);
+               news, what_is_left);
     for (const std::string& warning : status.warnings())
       fmt::print(stderr, "Warning: {}\n", printable(warning));
   }

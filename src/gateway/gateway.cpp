@@ -345,6 +345,7 @@ os::Task<ChangeRule::Reply> Gateway::ask(Caller caller, ChangeRule request) {
 GetStatus::Reply Gateway::status() const {
   GetStatus::Reply status = summarize(index_, host_.loop.now());
   *status.mutable_repair() = repairer_.progress();
+  warn_of_refused_copies(status, index_, repairer_.marks_without_room().size());
   peers_.name_gateways(status);
   warn_of_tokens(status, index_, gatekeeper_, host_.loop.unix_ms());
   warn_of_calendars(status, index_, host_.loop, feed_.clock().unix_ms());

@@ -121,7 +121,7 @@ class Gateway {
   Enroller enroller_{host_, index_, proposer_};
   Releaser releaser_{host_, index_, locator_, proposer_, enroller_};
   Editor editor_{locator_, proposer_, enroller_};
-  Drainer drainer_{host_, index_, readiness_, proposer_, repairer_.history()};
+  Drainer drainer_{host_, index_, readiness_, proposer_, repairer_};
   Workers workers_;
   AddressCheck address_check_{host_, index_.fleet(), workers_};
   SearchTurns search_turns_{host_.loop};

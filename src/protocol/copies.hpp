@@ -56,6 +56,10 @@ struct RecorderCondition {
                                 kWindowsPercent * usage.share_bytes();
   }
   bool roomy() const { return 100 * share_used() < kRoomyPercent; }
+  // Without thinning its bin, which may have nothing to give. An older recorder does not say.
+  bool has_room_for(uint64_t bytes) const {
+    return !usage.has_room_for_bin_bytes() || usage.room_for_bin_bytes() >= bytes;
+  }
 };
 
 // What rule 8 asks of copies, given the zones that can be reached now.

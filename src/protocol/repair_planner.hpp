@@ -44,6 +44,10 @@ struct Wish {
   size_t seed = 0;       // Equal for the marks of one session, so that they go on sharing bytes.
   unsigned attempt = 0;  // Each after the first tries other recorders.
   uint64_t spare_bytes = 0;  // It must take this much without evicting.
+  uint64_t hold_bytes = 0;   // Of the hold that is to be copied, if it is one.
+  bool shuns_tight = false;  // One that is tight would pass the copy over.
+  // Not on the ring. For a hold that is short of machines, or of a second zone.
+  std::vector<const Recorder*> last_resorts;
 };
 
 constexpr size_t kTargetsTried = 4;
@@ -54,7 +58,8 @@ size_t position_on(const std::vector<const Recorder*>& ring, const RecorderId& i
   return std::ranges::lower_bound(ring, id, {}, &Recorder::id) - ring.begin();
 }
 
-// Where to add a copy to `spread`, or null.
+// Where to add a copy to `spread`, or null. Attempts come in rounds of kTargetsTried, and each
+// round starts further along the ring.
 template <typename Fleet, typename Recorder>
 const Recorder* choose_target(const Fleet& fleet, Goal goal, const Spread& spread,
                               const Wish<Recorder>& wish) {
@@ -63,32 +68,52 @@ const Recorder* choose_target(const Fleet& fleet, Goal goal, const Spread& sprea
   constexpr size_t kLongestWalk = 64;
   const std::vector<const Recorder*>& ring = fleet.ring();
   const std::vector<const Recorder*>& familiar = wish.familiar;
-  if (ring.empty()) return nullptr;
+  const size_t turn = wish.attempt % kTargetsTried;
   const size_t near = familiar.empty() ? wish.seed : position_on(ring, familiar.front()->id);
-  const size_t start =
-      near % ring.size() + kNeighbourhood * ring.size() - wish.seed % kNeighbourhood;
+  const size_t start = near % std::max<size_t>(ring.size(), 1) + kNeighbourhood * ring.size() -
+                       wish.seed % kNeighbourhood + (wish.attempt - turn);
   // Room to spare is only a wish, and not worth a walk round a large fleet.
   const size_t walk = wish.spare_bytes > 0 ? std::min(ring.size(), kLongestWalk) : ring.size();
+  const size_t wanted = wish.attempt == 0 ? 1 : kTargetsTried;
 
   std::vector<const Recorder*> targets;
-  const auto gather = [&](Goal aim, double most_share_used) {
-    const size_t wanted = wish.attempt == 0 ? 1 : kTargetsTried;
+  const auto gather = [&](const auto& is_wanted) {
     for (size_t i = 0; i < familiar.size() + walk && targets.size() < wanted; ++i) {
       const Recorder* recorder =
           i < familiar.size() ? familiar[i] : ring[(start + i - familiar.size()) % ring.size()];
-      const bool fits = recorder->usable() && recorder->share_used() < most_share_used &&
-                        recorder->usage.spare_bytes() >= wish.spare_bytes &&
-                        aim.helped_by(recorder->info, spread);
+      const bool fits = recorder->usable() && recorder->usage.spare_bytes() >= wish.spare_bytes &&
+                        !(wish.shuns_tight && recorder->usage.tight()) && is_wanted(recorder);
       if (fits && std::ranges::count(targets, recorder) == 0) targets.push_back(recorder);
     }
   };
+  const auto helps = [&](const Recorder* one) { return goal.helped_by(one->info, spread); };
+  const auto adds_machine = [&](const Recorder* one) {
+    return spread.machines() < goal.machines && !spread.has_machine(one->info);
+  };
+  const auto has_room = [&](const Recorder* one) { return one->has_room_for(wish.hold_bytes); };
+
   // Repair may exceed a share, and a third copy in any zone is better than none.
-  gather(goal, 1);
-  gather(goal, std::numeric_limits<double>::max());
-  if (spread.machines() < goal.machines) {
-    gather(goal.in_any_zones(), std::numeric_limits<double>::max());
+  gather([&](const Recorder* one) { return helps(one) && one->share_used() < 1; });
+  gather(helps);
+  const bool has_left_out_zones = targets.size() == wanted;
+  gather(adds_machine);
+  for (size_t i = 0; i < wish.last_resorts.size() && targets.size() < wanted; ++i) {
+    const Recorder* full = wish.last_resorts[(i + wish.attempt - turn) % wish.last_resorts.size()];
+    if (adds_machine(full) || (spread.zones() < 2 && helps(full))) targets.push_back(full);
   }
-  return targets.empty() ? nullptr : targets[wish.attempt % targets.size()];
+  if (targets.empty()) return nullptr;
+  const Recorder* const target = targets[wish.attempt % targets.size()];
+  if (turn + 1 < kTargetsTried) return target;
+
+  // The rest of the round has failed, so its last turn goes to one that is unlike them.
+  targets.clear();
+  const auto is_elsewhere = [&](const Recorder* one) { return adds_machine(one) && !helps(one); };
+  if (has_left_out_zones)
+    gather([&](const Recorder* one) { return is_elsewhere(one) && has_room(one); });
+  if (targets.empty() && !has_room(target))
+    gather([&](const Recorder* one) { return (helps(one) || adds_machine(one)) && has_room(one); });
+  if (targets.empty() && has_left_out_zones) gather(is_elsewhere);
+  return targets.empty() ? target : targets[wish.attempt / kTargetsTried % targets.size()];
 }
 
 // A third zone is waited for only if it has room, since it may be full for good.
@@ -99,6 +124,7 @@ bool is_spread_enough(const Fleet& fleet, Goal goal, const Hold& hold) {
   return goal.in_two_zones().met_by(spread) &&
          std::ranges::none_of(fleet.ring(), [&](const RecorderCondition* recorder) {
            return recorder->roomy() && goal.helped_by(recorder->info, spread) &&
+                  recorder->has_room_for(hold.bytes) &&
                   recorder->usage.held_bytes() + hold.bytes <= recorder->usage.share_bytes();
          });
 }
@@ -115,9 +141,9 @@ class RepairPlanner {
 
   std::optional<Step> plan() {
     std::optional<Step> step = copy_holds(Need::kPressing);
-    if (!step) step = drop_spares(Need::kPressing);
+    // A full zone may refuse a copy for ever, so spares do not wait for that.
+    if (!step) step = drop_spares();
     if (!step) step = copy_holds(Need::kAny);
-    if (!step) step = drop_spares(Need::kAny);
     return step;
   }
   // If there was no step: when there may be one, even if nothing is heard in the meantime.
@@ -183,7 +209,9 @@ class RepairPlanner {
   const Recorder* target_for(const Hold& hold) {
     // A last copy does not wait for one that has just started, if another will do.
     const size_t tries = hold.spread().machines() == 1 ? kTargetsTried : 1;
-    for (Wish<Recorder> wish = wish_; wish.attempt < wish_.attempt + tries; ++wish.attempt) {
+    Wish<Recorder> wish = wish_;
+    wish.hold_bytes = hold.bytes;
+    for (; wish.attempt < wish_.attempt + tries; ++wish.attempt) {
       const Recorder* target = choose_target(fleet_, goal_, hold.standing(), wish);
       if (target == nullptr) break;
       if (has_come(target->up_since + kSettle)) return target;
@@ -252,14 +280,12 @@ class RepairPlanner {
     return keepers;
   }
 
-  // A full zone may refuse a copy for ever, so the spares of a hold that lacks only that go first.
-  std::optional<Step> drop_spares(Need need) {
+  std::optional<Step> drop_spares() {
     std::optional<Step> step;
     for (const Hold* each : holds_) {
       const Hold& hold = *each;
       if (hold.copies.size() <= goal_.machines) continue;
       if (!is_spread_enough(fleet_, goal_, hold)) continue;
-      if (need == Need::kPressing && goal_.met_by(hold.standing())) continue;
       const std::vector<const Recorder*> keepers = keepers_of(hold);
       Spread kept;
       for (const Recorder* keeper : keepers) kept.add(keeper->info);

@@ -1,4 +1,5 @@
 // Recorders whose disks are too small for the room's checkpoints.
+#include "gateway/gateway.hpp"
 #include "uplink/test_rig.hpp"
 
 namespace tickrec::uplink {
@@ -41,18 +42,48 @@ TEST_F(TightDisks, GetTheBaseThatTheyPassedOverOnceTheyHaveRoom) {
   expect_rerun(pieces_on({"r0:1"}), {Step(0), room.step()}, {"r0:1"});
 }
 
-// An open bug: see journal/bugs/ended-room-leaves-fewer-copies.md.
-TEST_F(TightDisks, DISABLED_GetItTooThoughTheRoomHasEndedByThen) {
-  options.base_interval_s = 30;
-  recorder_options.budget_bytes = 200'000'000;
-  universe.storage("r0").capacity_bytes = 3'400'000;
-  start_all(3);
-  play(2min);
-  end();
-  kill_uplink();  // It exits once it has finished.
+// A gateway orders the copies of unmarked history.
+struct TightDisksAndAnEndedRoom : TightDisks {
+  TightDisksAndAnEndedRoom() {
+    options.base_interval_s = 30;
+    recorder_options.budget_bytes = 200'000'000;
+    recorder_options.gateways = {"gateway:1"};
+    universe.storage("r0").capacity_bytes = 3'400'000;
+    gateway.start<gateway::Gateway>(gateway.host(), gateway::GatewayOptions{.listen = "gateway:1"},
+                                    gateway.gatekeeper());
+    start_all(3);
+    play(2min);
+    end();
+    kill_uplink();  // It exits once it has finished.
+  }
+  void expect_all_on(const os::Address& recorder) {
+    expect_rerun(pieces_on({recorder}), {Step(0), room.step()}, {recorder});
+  }
+
+  sim::Process gateway{universe, "gateway"};
+};
+
+TEST_F(TightDisksAndAnEndedRoom, GetItsStepsOnceTheyHaveRoom) {
   universe.storage("r0").capacity_bytes = recorder_options.budget_bytes;
   universe.run_for(5min);
-  expect_rerun(pieces_on({"r0:1"}), {Step(0), room.step()}, {"r0:1"});
+  expect_all_on("r0:1");
+}
+
+TEST_F(TightDisksAndAnEndedRoom, GetItsStepsThoughThatTakesLongAndARestart) {
+  universe.run_for(30min);
+  recorders.erase("r0:1");
+  universe.run_for(1min);
+  universe.storage("r0").capacity_bytes = recorder_options.budget_bytes;
+  start_recorder("r0:1");
+  universe.run_for(1min);
+  expect_all_on("r0:1");
+}
+
+TEST_F(TightDisksAndAnEndedRoom, LeaveItsStepsToARecorderThatIsAdded) {
+  universe.run_for(1min);
+  start_recorder("r3:1");
+  universe.run_for(1min);
+  expect_all_on("r3:1");
 }
 
 }  // namespace

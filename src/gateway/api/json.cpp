@@ -339,6 +339,7 @@ Json to_json(const Drain::Reply& reply) {
   Json json = recorder_json(reply.recorder());
   json.update({{"draining", reply.draining()},
                {"marks_left", reply.marks_left()},
+               {"marks_without_room", reply.marks_without_room()},
                {"sessions_left", reply.sessions_left()},
                {"safe_to_stop", reply.safe_to_stop()},
                {"unheard", reply.unheard()},

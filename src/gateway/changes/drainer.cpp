@@ -71,12 +71,12 @@ bool has_all_marks_enrolled(const Index& index, const Recorder& recorder) {
 }  // namespace
 
 Drainer::Drainer(os::Host& host, const Index& index, const Readiness& readiness, Proposer& proposer,
-                 const HistoryRepairer& history)
+                 const Repairer& repairer)
     : host_(host),
       index_(index),
       readiness_(readiness),
       proposer_(proposer),
-      history_(history),
+      repairer_(repairer),
       tasks_(host.loop) {
   tasks_.spawn(keep_noting());
 }
@@ -175,11 +175,13 @@ Drain::Reply Drainer::progress_of(const RecorderId& id) const {
   reply.set_version(member.version());
   reply.set_draining(member.state() != MemberRow::ACTIVE);
   if (recorder != nullptr) {
-    const size_t reported = std::ranges::count_if(recorder->marks, [&](const MarkId& mark) {
+    const auto is_left = [&](const MarkId& mark) {
       return !is_safe_from_drain(index_, *index_.marks().find(mark), *recorder);
-    });
-    reply.set_marks_left(reported + marks_it_may_have_unreported(index_, *recorder));
-    reply.set_sessions_left(history_.sessions_left(id) + recorder->streams.size());
+    };
+    reply.set_marks_left(std::ranges::count_if(recorder->marks, is_left) +
+                         marks_it_may_have_unreported(index_, *recorder));
+    reply.set_marks_without_room(std::ranges::count_if(repairer_.marks_without_room(), is_left));
+    reply.set_sessions_left(repairer_.history().sessions_left(id) + recorder->streams.size());
   }
   const bool up = is_up(index_, id);
   const bool known = member.state() == MemberRow::DRAINED ||

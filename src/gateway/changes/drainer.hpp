@@ -2,7 +2,7 @@
 
 #include "gateway/changes/proposer.hpp"
 #include "gateway/index/readiness.hpp"
-#include "gateway/repair/history_repairer.hpp"
+#include "gateway/repair/repairer.hpp"
 
 namespace tickrec::gateway {
 
@@ -11,7 +11,7 @@ namespace tickrec::gateway {
 class Drainer {
  public:
   Drainer(os::Host& host, const Index& index, const Readiness& readiness, Proposer& proposer,
-          const HistoryRepairer& history);
+          const Repairer& repairer);
 
   os::Task<protocol::Drain::Reply> drain(Receipt receipt, protocol::Drain request);
 
@@ -32,7 +32,7 @@ class Drainer {
   const Index& index_;
   const Readiness& readiness_;
   Proposer& proposer_;
-  const HistoryRepairer& history_;
+  const Repairer& repairer_;
   os::Scope tasks_;
 };
 

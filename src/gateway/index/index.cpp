@@ -112,10 +112,7 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
     for (const format::Fact& fact : inventory.facts()) marks_.put(fact);
   }
   for (const Bytes& id : inventory.dropped_sessions()) sessions_.drop(recorder, SessionId(id));
-  for (const auto& entry : inventory.sessions()) {
-    const Loss loss{sessions_.put(recorder, entry, loop_.now()), Loss::Worth::kEveryCopy};
-    if (!loss.steps.empty()) watchers.history_lost(recorder.id, SessionId(entry.id()), loss);
-  }
+  for (const auto& entry : inventory.sessions()) hear_session(recorder, entry);
 
   if (recorder.draining && recorder.follows_ledger &&
       inventory.ledger_entry() < recorder.drain_version)
@@ -138,6 +135,15 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
     set_presence(recorder, Presence::kSilent);
   }
   settle();
+}
+
+void Index::hear_session(Recorder& recorder, const protocol::SessionEntry& entry) {
+  const SessionId id(entry.id());
+  const bool is_arriving = entry.live() || !recorder.sessions.contains(id);
+  const Loss loss{sessions_.put(recorder, entry, loop_.now()), Loss::Worth::kEveryCopy};
+  if (!loss.steps.empty()) watchers.history_lost(recorder.id, id, loss);
+  if (is_arriving && recorder.usage.tight())
+    watchers.history_lost(kNobody, id, Loss::of_all_steps(Loss::Worth::kPassedOver));
 }
 
 void Index::drop_unlisted(Recorder& recorder) {
@@ -168,8 +174,7 @@ bool Index::knows_marks_of(const Recorder& recorder) const {
   const auto hides_none = [this](const Recorder& any) {
     return any.up() || any.closed() || any.fenced || member(any.id).accounted_for();
   };
-  if (recorder.reports == 0)
-    return hides_none(recorder) && marks_.count(protocol::MarkSummary::UNREACHABLE) == 0;
+  if (recorder.reports == 0) return hides_none(recorder) && marks_.out_of_reach() == 0;
   if (hides_none(recorder)) return true;
   const uint64_t lost_since = losses_ - recorder.losses_at_report;
   Spread silent;
@@ -342,7 +347,8 @@ void Index::forget_departed() {
                                    fleet_.named_zones() > 1 && !recorder.info.zone().empty() &&
                                    !zones_up.contains(recorder.info.zone());
     const bool timed_out = silence >= kForget && !is_of_second_zone &&
-                           2 * machines_up.size() > machines.size() && knows_marks_of(recorder);
+                           2 * machines_up.size() > machines.size() && knows_marks_of(recorder) &&
+                           !has_marks_out_of_reach(recorder);
     const bool replaced = answering.contains(recorder.info.address());
     if ((replaced || recorder.retired || recorder.fenced || timed_out ||
          is_only_hearsay(recorder)) &&
@@ -374,6 +380,13 @@ bool Index::is_last_hope(const Recorder& recorder) const {
     return mark.state == protocol::MarkSummary::UNREACHABLE &&
            std::ranges::any_of(mark.holds, is_here);
   });
+}
+
+// Of a released mark or a widening too. Those do not outweigh a new disk at its address.
+bool Index::has_marks_out_of_reach(const Recorder& recorder) const {
+  return marks_.out_of_reach() > 0 && std::ranges::any_of(recorder.marks, [&](const MarkId& id) {
+           return marks_.find(id)->is_out_of_reach;
+         });
 }
 
 void Index::revoke(const std::string& token_id) {

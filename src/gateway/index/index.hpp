@@ -86,6 +86,7 @@ class Index {
  private:
   void apply(Recorder& recorder, const protocol::Inventory& inventory);
   void set_presence(Recorder& recorder, Presence presence);
+  void hear_session(Recorder& recorder, const protocol::SessionEntry& entry);
   void drop_unlisted(Recorder& recorder);
   void write_off(const Recorder& recorder, const SessionId& session, Loss::Worth worth) const;
   void write_off(const Recorder& recorder, Loss::Worth worth) const;
@@ -94,6 +95,7 @@ class Index {
   void apply_drain_state(Recorder& recorder);
   bool is_only_hearsay(const Recorder& recorder) const;
   bool is_last_hope(const Recorder& recorder) const;
+  bool has_marks_out_of_reach(const Recorder& recorder) const;
   void settle();
 
   os::Loop& loop_;

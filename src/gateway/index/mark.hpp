@@ -96,6 +96,7 @@ struct Mark {
   std::string words;     // What a search looks through, in lower case.
   bool changed = false;  // Since the last settle().
   bool counts_as_purged = false;
+  bool is_out_of_reach = false;  // In whole or in part. Unlike `state`, the bin does not hide it.
   bool is_abridged = false;  // Only the ledger has described it, which leaves some of `info` out.
   mutable std::weak_ptr<void> readers;
   size_t place = 0;  // In Marks::unordered().

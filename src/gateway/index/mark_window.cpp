@@ -24,6 +24,19 @@ format::MarkWindow joined_window(const Mark& mark) {
   return format::join_windows(std::move(windows));
 }
 
+bool has_steps_out_of_reach(const Mark& mark) {
+  const auto is_out_of_reach = [&](const KnownHold& hold) {
+    return hold.is_shown_window() && hold.saved && reach_of(hold) != protocol::MarkSummary::HELD &&
+           !mark.does_without(hold);
+  };
+  if (std::ranges::none_of(mark.holds, is_out_of_reach)) return false;
+  if (reach_of(*mark.window()) != protocol::MarkSummary::HELD) return true;
+  const StepRange left = joined_window(mark).steps;
+  return std::ranges::any_of(mark.holds, [&](const KnownHold& hold) {
+    return is_out_of_reach(hold) && hold.steps.spanning(left) != left;
+  });
+}
+
 bool has_outgrown_its_proof(const Mark& mark) {
   const auto is_widening = [](const KnownHold& hold) {
     return hold.is_shown_window() && hold.purpose == format::Hold::WIDENED;

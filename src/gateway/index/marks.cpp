@@ -443,6 +443,10 @@ std::vector<Mark*> Marks::settle(bool all_heard) {
     mark.counts_as_purged = mark.purge() != nullptr;
     if (mark.counts_as_purged) ++purged_;
     if (mark.state) ++counts_.at(*mark.state);
+    if (mark.is_out_of_reach) --out_of_reach_;
+    mark.is_out_of_reach =
+        mark.state == protocol::MarkSummary::UNREACHABLE || has_steps_out_of_reach(mark);
+    if (mark.is_out_of_reach) ++out_of_reach_;
     if (!mark.state || mark.counts_as_purged || is_beyond_doubt(mark)) {
       unvouched_.erase(mark.id);
     } else if (unvouched_.insert(mark.id).second) {

@@ -72,6 +72,7 @@ class Marks {
   using BySession = std::map<SessionId, std::set<const Mark*>>;
   const BySession& by_session() const { return by_session_; }
   uint64_t purged() const { return purged_; }
+  uint64_t out_of_reach() const { return out_of_reach_; }
   uint64_t count(MarkState state) const { return counts_.at(state); }
 
  private:
@@ -105,6 +106,7 @@ class Marks {
   std::set<MarkId> without_copies_;
   bool all_heard_ = false;
   uint64_t purged_ = 0;
+  uint64_t out_of_reach_ = 0;
   std::array<uint64_t, protocol::MarkSummary::State_ARRAYSIZE> counts_{};
 };
 

@@ -18,11 +18,21 @@ struct Loss {
     kSpareRoom,   // The recorder may well come back.
     kSecondCopy,  // Steps that have only one left are worth evicting for.
     kEveryCopy,   // A drain must leave them all, and damage is mended with a few bytes.
+    kPassedOver,  // A tight recorder may never have had them. They wait for one that is not tight.
   };
+
+  static Loss of_all_steps(Worth worth) {
+    Loss loss{.worth = worth};
+    loss.steps.add({Step(), Step(UINT64_MAX - 1)});
+    return loss;
+  }
 
   StepSet steps;
   Worth worth = Worth::kSpareRoom;
 };
+
+// Stands for the recorder that lost steps which were only passed over, so no drain waits for them.
+inline const RecorderId kNobody;
 
 struct KnownSession {
   // What one recorder has of it.

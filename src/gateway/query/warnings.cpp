@@ -15,6 +15,19 @@ using protocol::MarkSummary;
 
 constexpr double kWarningShare = 0.8;
 constexpr uint32_t kSlowDiskWarningMs = 10'000;  // A shorter spell needs no operator.
+constexpr const char* kEmptyBin =
+    "purge the released marks with 'tickrec release --now --state released'";
+
+uint64_t counter(const Recorder& recorder, const char* name) {
+  const auto& counters = recorder.usage.counters();
+  return counters.contains(name) ? counters.at(name) : 0;
+}
+
+// A smaller excess leaves live rooms some of their slack.
+bool has_bin_in_the_way(const protocol::Usage& usage) {
+  constexpr uint64_t kSlackPercent = 4;
+  return 100 * usage.excess_bin_bytes() > kSlackPercent * usage.capacity_bytes();
+}
 
 std::string roughly(int64_t ms) {
   constexpr int64_t kMinuteMs = 60'000;
@@ -39,10 +52,17 @@ void warn_of_recorder(GetStatus::Reply& status, const Recorder& recorder, os::Ti
         fmt::format("the recorder at {} has long been silent, and may hold the last copy of some "
                     "marks; start it, or give it up with 'tickrec drain {} --lost'",
                     address, recorder.id));
+  } else if (has_bin_in_the_way(usage)) {
+    status.add_warnings(fmt::format(
+        "the recorder at {} {} {} of released marks too many, so it may refuse rooms and F8 until "
+        "they have moved; if no other has room, raise its budget, add recorders, or {}",
+        address, usage.used_bytes() > usage.budget_bytes() ? "is over its budget, with" : "has",
+        format_size(usage.excess_bin_bytes()), kEmptyBin));
   } else if (usage.used_bytes() > usage.budget_bytes()) {
     status.add_warnings(fmt::format(
         "the recorder at {} is over its budget, with {} of {}, until its marks have moved to "
-        "recorders with room; if none has any, add one or release marks",
+        "recorders with room; if none has any, add one, or purge marks with 'tickrec release "
+        "--now'",
         address, format_size(usage.used_bytes()), format_size(usage.budget_bytes())));
   } else if (!usage.trouble().empty()) {
     status.add_warnings(
@@ -169,11 +189,9 @@ void warn_of_unnamed_zones(GetStatus::Reply& status, const Fleet& fleet) {
 void warn_of_full_bins(GetStatus::Reply& status, const Fleet& fleet) {
   const auto full = std::ranges::count_if(fleet.ring(), [](const Recorder* recorder) {
     const protocol::Usage& usage = recorder->usage;
-    const auto counter = [&](const char* name) {
-      return usage.counters().contains(name) ? usage.counters().at(name) : 0;
-    };
-    return counter("binned_marks") > 0 && usage.held_bytes() + counter("outside_share_bytes") >=
-                                              kWarningShare * usage.share_bytes();
+    return counter(*recorder, "binned_marks") > 0 &&
+           usage.held_bytes() + counter(*recorder, "outside_share_bytes") >=
+               kWarningShare * usage.share_bytes();
   });
   if (full == 0) return;
   status.add_warnings(
@@ -206,6 +224,17 @@ void warn_of_index(GetStatus::Reply& status, const Index& index, os::Time now) {
   warn_of_slow_disks(status, index.fleet());
   warn_of_unnamed_zones(status, index.fleet());
   for (const auto& [id, recorder] : index.fleet().all()) warn_of_recorder(status, recorder, now);
+}
+
+void warn_of_refused_copies(GetStatus::Reply& status, const Index& index, size_t marks) {
+  if (marks == 0) return;
+  const bool has_bin = std::ranges::any_of(index.fleet().ring(), [](const Recorder* recorder) {
+    return counter(*recorder, "binned_marks") > 0;
+  });
+  status.add_warnings(fmt::format(
+      "marks that find no room for another copy: {}; their repair and drains wait, so add a "
+      "recorder, or {}",
+      marks, has_bin ? kEmptyBin : "purge marks with 'tickrec release --now'"));
 }
 
 // One warning for each role, since a whole fleet's tokens may end together.

@@ -8,6 +8,8 @@ namespace tickrec::gateway {
 
 // Marks that lack copies, and recorders that are silent or full.
 void warn_of_index(protocol::GetStatus::Reply& status, const Index& index, os::Time now);
+// So many marks need a copy for which no recorder has room.
+void warn_of_refused_copies(protocol::GetStatus::Reply& status, const Index& index, size_t marks);
 // Tokens of servers and rooms that end soon, or are being refused because they have ended.
 void warn_of_tokens(protocol::GetStatus::Reply& status, const Index& index,
                     const protocol::Gatekeeper& gatekeeper, int64_t now_unix_ms);

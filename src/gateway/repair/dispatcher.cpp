@@ -42,8 +42,8 @@ std::set<RecorderId> Dispatcher::take_on(const Burden& burden) {
   return recorders;
 }
 
-os::Task<bool> Dispatcher::see_through(std::set<RecorderId> recorders, size_t batch,
-                                       os::Task<> order) {
+os::Task<os::Outcome<>> Dispatcher::see_through(std::set<RecorderId> recorders, size_t batch,
+                                                os::Task<> order) {
   const os::Outcome<> outcome = co_await os::attempt(std::move(order));
   for (const RecorderId& recorder : recorders) {
     std::map<size_t, Load>& batches = loads_.at(recorder);
@@ -55,7 +55,7 @@ os::Task<bool> Dispatcher::see_through(std::set<RecorderId> recorders, size_t ba
     next_complaint_ = host_.loop.now() + 1s;
     log::warning("repair failed", "error", outcome.error().what(), "so_far", failed_);
   }
-  co_return static_cast<bool>(outcome);
+  co_return outcome;
 }
 
 void Retry::after_failure(os::Host& host) {

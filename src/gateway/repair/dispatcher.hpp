@@ -29,7 +29,7 @@ class Dispatcher {
 
   // The order counts from this call until the task ends, which says whether it worked.
   template <typename Request>
-  os::Task<bool> give(const Burden& burden, const Request& order) {
+  os::Task<os::Outcome<>> give(const Burden& burden, const Request& order) {
     const os::Address& to = burden.actor->info.address();
     return see_through(take_on(burden), burden.batch,
                        without_reply(protocol::call(host_, to, order, time_for(burden))));
@@ -50,7 +50,8 @@ class Dispatcher {
   }
   static os::Duration time_for(const Burden& burden);
   std::set<RecorderId> take_on(const Burden& burden);
-  os::Task<bool> see_through(std::set<RecorderId> recorders, size_t batch, os::Task<> order);
+  os::Task<os::Outcome<>> see_through(std::set<RecorderId> recorders, size_t batch,
+                                      os::Task<> order);
 
   os::Host& host_;
   std::map<RecorderId, std::map<size_t, Load>> loads_;  // By batch.
@@ -61,7 +62,8 @@ class Dispatcher {
 
 // When to try again after an order.
 struct Retry {
-  unsigned attempt = 0;  // How many have failed.
+  unsigned attempt = 0;   // How many have failed.
+  unsigned refusals = 0;  // How many have found no room, since one last worked.
   os::Time not_before;
   protocol::Backoff backoff{std::chrono::milliseconds(250), std::chrono::seconds(8)};
 

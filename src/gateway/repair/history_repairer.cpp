@@ -14,6 +14,7 @@ constexpr unsigned kOrdersForSession = 8;  // Unless a drain waits for it.
 constexpr size_t kJobsInRound = 200;
 // An order's effect shows in the next inventory. Until then the same plan would be made again.
 constexpr auto kReportTime = 1500ms;
+constexpr auto kRoomPollInterval = 10s;
 
 bool counts(const KnownSession::Part& part) {
   return part.recorder->up() && !part.recorder->draining;
@@ -38,6 +39,13 @@ StepSet short_of_copies(const Index& index, const KnownSession& session, const L
   return loss.steps.without(steps_with_copies(session, index.copies()));
 }
 
+bool has_steps_to_copy(const Index& index, const KnownSession& session, const Loss& loss) {
+  const StepSet wanted = short_of_copies(index, session, loss);
+  return std::ranges::any_of(session.parts, [&](const KnownSession::Part& part) {
+    return !wanted.within(part.kept).empty();
+  });
+}
+
 Spread spread_of(const KnownSession& session, StepRange steps) {
   Spread spread;
   for (const KnownSession::Part& part : session.parts) {
@@ -53,10 +61,9 @@ Wish wish_for(const KnownSession& session, unsigned attempt) {
 }
 
 std::optional<HistoryOrder> plan_copy(const Index& index, const KnownSession& session,
-                                      const StepSet& wanted, bool may_evict, unsigned attempt) {
-  Wish wish = wish_for(session, attempt);
+                                      const StepSet& wanted, bool may_evict, Wish wish) {
   for (size_t i = 0; i < session.parts.size(); ++i) {
-    const KnownSession::Part& source = session.parts[(i + attempt) % session.parts.size()];
+    const KnownSession::Part& source = session.parts[(i + wish.attempt) % session.parts.size()];
     if (!source.recorder->up()) continue;
     wish.spare_bytes = may_evict ? 0 : std::max<uint64_t>(source.bytes, 1);
     const StepSet available = wanted.within(source.kept);
@@ -73,12 +80,14 @@ std::optional<HistoryOrder> plan_copy(const Index& index, const KnownSession& se
 std::optional<HistoryOrder> plan_history_repair(const Index& index, const KnownSession& session,
                                                 const Loss& loss, unsigned attempt) {
   const StepSet wanted = short_of_copies(index, session, loss);
-  if (auto order = plan_copy(index, session, wanted, false, attempt)) return order;
+  Wish wish = wish_for(session, attempt);
+  if (auto order = plan_copy(index, session, wanted, false, wish)) return order;
   if (loss.worth == Loss::Worth::kSpareRoom) return std::nullopt;
-  const StepSet urgent = loss.worth == Loss::Worth::kEveryCopy
-                             ? wanted
-                             : wanted.without(steps_with_copies(session, 2));
-  return plan_copy(index, session, urgent, true, attempt);
+  const StepSet urgent = loss.worth == Loss::Worth::kSecondCopy
+                             ? wanted.without(steps_with_copies(session, 2))
+                             : wanted;
+  wish.shuns_tight = loss.worth == Loss::Worth::kPassedOver;
+  return plan_copy(index, session, urgent, true, wish);
 }
 
 void HistoryRepairer::replace(const RecorderId& recorder, const SessionId& session,
@@ -107,9 +116,19 @@ bool HistoryRepairer::advance(const Key& key, Job& job) {
   if (job.retry.not_before > host_.loop.now()) return true;
   const KnownSession* session = index_.sessions().find(key.second);
   const Recorder* from = index_.fleet().find(key.first);
-  if (session == nullptr || (job.orders >= kOrdersForSession && !is_awaited(from))) return false;
+  if (session == nullptr) return false;
   if (!write_off_what_was_evicted(*session, job)) return true;
-  const auto order = plan_history_repair(index_, *session, job.loss, job.retry.attempt);
+  const bool was_passed_over = key.first == kNobody;
+  if (was_passed_over && !is_worth_keeping(*session, job)) return false;
+  if (job.orders >= kOrdersForSession && !is_awaited(from)) return false;
+  // While its room runs, the uplink offers again what was passed over.
+  const auto order = was_passed_over && session->live()
+                         ? std::nullopt
+                         : plan_history_repair(index_, *session, job.loss, job.retry.attempt);
+  if (!order && was_passed_over) {
+    job.retry.not_before = host_.loop.now() + kRoomPollInterval;
+    return true;
+  }
   if (!order) return from != nullptr && finish_drain(*from, *session, job);
   if (!dispatcher_.has_room(*order)) return true;
 
@@ -117,6 +136,17 @@ bool HistoryRepairer::advance(const Key& key, Job& job) {
   *request.mutable_steps() = format::to_steps(order->steps);
   give(std::move(request), *session, *order, job);
   return true;
+}
+
+// Disks that have refused these steps, or evicted them at once, may yet have room to spare.
+bool HistoryRepairer::is_worth_keeping(const KnownSession& session, Job& job) const {
+  if (session.live()) return true;
+  if (job.loss.worth == Loss::Worth::kPassedOver &&
+      (job.orders >= kOrdersForSession || !has_steps_to_copy(index_, session, job.loss))) {
+    job.loss = Loss::of_all_steps(Loss::Worth::kSpareRoom);
+    job.orders = 0;
+  }
+  return has_steps_to_copy(index_, session, job.loss);
 }
 
 // Frames, screenshots and reports are often on one recorder alone, so a drain hands them on.
@@ -173,8 +203,8 @@ bool HistoryRepairer::write_off_what_was_evicted(const KnownSession& session, Jo
 }
 
 os::Task<> HistoryRepairer::follow(Job& job, std::optional<Delivery> delivery,
-                                   os::Task<bool> order) {
-  const bool done = co_await order;
+                                   os::Task<os::Outcome<>> order) {
+  const bool done = static_cast<bool>(co_await order);
   --running_;
   job.retry.not_before = host_.loop.now() + kReportTime;
   if (!done) job.retry.after_failure(host_);

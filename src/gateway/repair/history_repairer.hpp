@@ -17,8 +17,8 @@ struct HistoryOrder : Burden {
 std::optional<HistoryOrder> plan_history_repair(const Index& index, const KnownSession& session,
                                                 const Loss& loss, unsigned attempt);
 
-// Copies unmarked log and bases, but only those that were lost. Otherwise it would undo eviction.
-// A drain also moves what clients sent, and reports.
+// Copies unmarked log and bases, but only those that were lost or passed over. Otherwise it would
+// undo eviction. A drain also moves what clients sent, and reports.
 class HistoryRepairer {
  public:
   HistoryRepairer(os::Host& host, const Index& index, Dispatcher& dispatcher)
@@ -33,7 +33,7 @@ class HistoryRepairer {
   uint64_t sessions_left(const RecorderId& recorder) const;
 
  private:
-  using Key = std::pair<RecorderId, SessionId>;  // Who lost it.
+  using Key = std::pair<RecorderId, SessionId>;  // Who lost it, or kNobody.
   // The last order that was carried out, until its target has said what it kept.
   struct Delivery {
     RecorderId target;
@@ -52,12 +52,14 @@ class HistoryRepairer {
   bool advance(const Key& key, Job& job);
   // False if that is not known yet.
   bool write_off_what_was_evicted(const KnownSession& session, Job& job) const;
+  // Of a job for steps that were passed over. It may lower what they are worth.
+  bool is_worth_keeping(const KnownSession& session, Job& job) const;
   // As advance(), when no copy of the log can be ordered.
   bool finish_drain(const Recorder& from, const KnownSession& session, Job& job);
   void give(protocol::CopySession request, const KnownSession& session, const Burden& burden,
             Job& job);
   // Extras have no `delivery`, since no report shows them.
-  os::Task<> follow(Job& job, std::optional<Delivery> delivery, os::Task<bool> order);
+  os::Task<> follow(Job& job, std::optional<Delivery> delivery, os::Task<os::Outcome<>> order);
 
   os::Host& host_;
   const Index& index_;

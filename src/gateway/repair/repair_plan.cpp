@@ -30,12 +30,28 @@ bool makes_do(const Index& index, const Mark& mark, const KnownHold& hold,
   uint64_t wanted_bytes = 0;
   for (const KnownHold& each : mark.holds) wanted_bytes += 2 * each.bytes;
   const auto has_room = [&](const Recorder* recorder) {
-    return helps(recorder) && (!recorder->usage.has_room_for_bin_bytes() ||
-                               recorder->usage.room_for_bin_bytes() >= wanted_bytes);
+    return helps(recorder) && recorder->has_room_for(wanted_bytes);
   };
   return std::ranges::any_of(index.fleet().ring(), helps) &&
          std::ranges::any_of(hold.copies, stays) &&
          std::ranges::none_of(index.fleet().ring(), has_room);
+}
+
+// Among the recorders that take new data.
+bool lacks_second_zone(const Index& index) {
+  return index.copies() > 1 && index.fleet().named_zones() > 1 && index.goal().zones < 2;
+}
+
+// One that refuses rooms may still take a mark, for which it evicts history and thins its bin.
+std::vector<const Recorder*> last_resorts(const Index& index) {
+  std::vector<const Recorder*> full;
+  if (index.fleet().ring().size() >= index.copies() + protocol::kTargetsTried &&
+      !lacks_second_zone(index))
+    return full;
+  for (const auto& [id, recorder] : index.fleet().all()) {
+    if (recorder.up() && !recorder.draining && !recorder.usable()) full.push_back(&recorder);
+  }
+  return full;
 }
 
 }  // namespace
@@ -45,10 +61,17 @@ RepairPlan plan_repair(const Index& index, const Mark& mark, os::Time now, unsig
   for (const KnownHold& hold : mark.holds) {
     if (!hold.ended) holds.push_back(&hold);
   }
-  protocol::RepairPlanner planner(index.fleet(), index.goal(), std::move(holds),
-                                  wish_for(index, mark, attempt), now);
+  Wish wish = wish_for(index, mark, attempt);
+  if (!mark.is_binned()) wish.last_resorts = last_resorts(index);
+  protocol::RepairPlanner planner(index.fleet(), index.goal(), holds, wish, now);
   std::optional<protocol::RepairStep<Recorder>> step = planner.plan();
-  if (!step) return {.look_again = planner.look_again()};
+  os::Time look_again = planner.look_again();
+  if (!step && !wish.last_resorts.empty() && lacks_second_zone(index)) {
+    protocol::RepairPlanner wider(index.fleet(), Goal{index.copies(), 2}, holds, wish, now);
+    step = wider.plan();
+    look_again = std::min(look_again, wider.look_again());
+  }
+  if (!step) return {.look_again = look_again};
   const Burden burden{step->actors.front(), step->target, mark.batch(), step->bytes};
   return {RepairOrder{burden, step->kind, static_cast<unsigned>(step->copies_left),
                       std::move(step->holds), std::move(step->keepers)}};
@@ -63,6 +86,14 @@ bool is_safe_from_drain(const Index& index, const Mark& mark, const Recorder& dr
   });
 }
 
+bool is_in_need_of_copy(const Index& index, const Mark& mark) {
+  return std::ranges::any_of(mark.holds, [&](const KnownHold& hold) {
+    if (hold.ended) return false;
+    return mark.is_binned() ? hold.standing().machines() == 0
+                            : !protocol::is_spread_enough(index.fleet(), index.goal(), hold);
+  });
+}
+
 size_t marks_it_may_have_unreported(const Index& index, const Recorder& draining) {
   if (!draining.draining || draining.up() || draining.closed()) return 0;
   const os::Time told = draining.drain_heard_of + kSilence;
@@ -71,7 +102,9 @@ size_t marks_it_may_have_unreported(const Index& index, const Recorder& draining
            hold.first_seen <= told && !hold.copies.empty() && hold.copies.size() < index.copies();
   };
   return std::ranges::count_if(index.marks().all(), [&](const auto& entry) {
+    // A released mark may have given copies up.
     return !draining.marks.contains(entry.first) &&
+           (!entry.second.is_binned() || is_in_need_of_copy(index, entry.second)) &&
            std::ranges::any_of(entry.second.holds, lacks_a_copy);
   });
 }

@@ -31,6 +31,8 @@ RepairPlan plan_repair(const Index& index, const Mark& mark, os::Time now, unsig
 
 // Whether the mark would have all its copies without the recorders that are draining.
 bool is_safe_from_drain(const Index& index, const Mark& mark, const Recorder& draining);
+// Not just of a third zone, or of more copies while it is released.
+bool is_in_need_of_copy(const Index& index, const Mark& mark);
 // The marks of which a silent recorder may have taken a copy since its last report, and before it
 // could hear of its drain: fewer copies of them are known than an acknowledged one has.
 size_t marks_it_may_have_unreported(const Index& index, const Recorder& draining);

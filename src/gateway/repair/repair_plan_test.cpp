@@ -141,5 +141,79 @@ TEST_F(RepairPlanTest, AFullShareIsTheLastResort) {
   EXPECT_TRUE(order_for(hold));
 }
 
+TEST_F(RepairPlanTest, ARefusedCopySoonGoesToTheOneRecorderThatHasRoom) {
+  add_recorders(30);
+  const format::Hold hold = old_mark({0, 1});
+  for (size_t roomy = 2; roomy < recorders.size(); ++roomy) {
+    for (size_t i = 0; i < recorders.size(); ++i)
+      recorders[i].usage.set_room_for_bin_bytes(i == roomy ? 1000 : 0);
+    report();
+    std::set<std::string> tried;
+    for (unsigned attempt = 0; attempt < protocol::kTargetsTried; ++attempt)
+      tried.insert(order_for(hold, attempt).value().target->info.machine());
+    EXPECT_TRUE(tried.contains(recorders[roomy].info.machine()));
+  }
+}
+
+// Any of them may be able to thin its bin.
+TEST_F(RepairPlanTest, ACopyThatKeepsBeingRefusedIsOfferedToEveryRecorder) {
+  add_recorders(30);
+  for (FakeRecorder& recorder : recorders) recorder.usage.set_room_for_bin_bytes(0);
+  const format::Hold hold = old_mark({0, 1});
+  std::set<const Recorder*> tried;
+  for (unsigned attempt = 0; attempt < 40; ++attempt)
+    tried.insert(order_for(hold, attempt).value().target);
+  EXPECT_EQ(tried.size(), 28U);
+}
+
+TEST_F(RepairPlanTest, AZoneThatKeepsFailingDoesNotKeepAMarkAtTwoCopies) {
+  add_recorders(15, 3);
+  const format::Hold hold = old_mark({0, 1});
+  std::set<std::string> zones;
+  for (unsigned attempt = 0; attempt < protocol::kTargetsTried; ++attempt)
+    zones.insert(order_for(hold, attempt).value().target->info.zone());
+  EXPECT_GT(zones.size(), 1U);
+}
+
+TEST_F(RepairPlanTest, ARecorderThatRefusesRoomsIsTheLastResortOfAMarkThatIsShort) {
+  add_recorders(4);
+  const format::Hold hold = old_mark({0, 1});
+  recorders[2].usage.set_trouble("live sessions fill it");
+  report();
+  EXPECT_EQ(order_for(hold).value().target->info.machine(), "m3");
+  for (FakeRecorder& recorder : recorders) recorder.usage.set_trouble("live sessions fill it");
+  report();
+  EXPECT_THAT(order_for(hold).value().target->info.machine(), AnyOf("m2", "m3"));
+}
+
+TEST_F(RepairPlanTest, ARecorderThatRefusesRoomsIsTheLastResortForASecondZone) {
+  add_recorders(6, 2);
+  for (const size_t full : {1, 3, 5}) recorders[full].usage.set_trouble("live sessions fill it");
+  EXPECT_EQ(order_for(old_mark({0, 2, 4})).value().target->info.zone(), "z1");
+  EXPECT_FALSE(order_for(old_mark({0, 1, 2})));
+}
+
+TEST_F(RepairPlanTest, ASpareOfOneHoldDoesNotWaitForAnothersThirdZone) {
+  add_recorders(6, 3);
+  recorders[2].usage.set_held_bytes(1000);
+  recorders[5].usage.set_held_bytes(1000);
+  const format::Hold hold = new_mark({0, 1, 3});
+  put(follow_up(random, hold, format::Hold::AFTERMATH), {0, 1, 2, 3});
+  pass(kGrace);
+  EXPECT_EQ(order_for(hold).value().kind, Kind::kDropSpares);
+}
+
+TEST_F(RepairPlanTest, ADrainDoesNotWaitForAThirdZoneThatReleasedMarksFill) {
+  add_recorders(6, 3);
+  const format::Hold hold = old_mark({0, 1, 2, 4});
+  set_state(0, ledger::MemberRow::DRAINING);
+  const Recorder& draining = *index.fleet().find(RecorderId(recorders[0].info.id()));
+  EXPECT_FALSE(is_safe_from_drain(index, mark_of(hold), draining));
+  recorders[3].usage.set_room_for_bin_bytes(0);
+  report();
+  EXPECT_TRUE(is_safe_from_drain(index, mark_of(hold), draining));
+  EXPECT_EQ(order_for(hold).value().target->info.machine(), "m3");
+}
+
 }  // namespace
 }  // namespace tickrec::gateway

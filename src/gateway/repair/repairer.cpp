@@ -10,6 +10,11 @@ using Kind = RepairOrder::Kind;
 constexpr size_t kPlansInRound = 250;  // Requests get a turn between rounds.
 // An order's effect shows in the next inventory. Until then the same plan would be made again.
 constexpr auto kReportTime = 250ms;
+// A recorder that has refused a copy is offered none for this long, unless a mark needs it.
+constexpr auto kRestWhenFull = 1s;
+constexpr uint64_t kLongestOfferPauseMs = 8000;
+
+bool is_copy(Kind kind) { return kind != Kind::kDropSpares && kind != Kind::kMoveHolds; }
 
 }  // namespace
 
@@ -86,13 +91,28 @@ std::optional<RepairOrder> Repairer::plan(const MarkId& mark) {
   }
   const Mark& known = *index_.marks().find(mark);
   RepairPlan plan = plan_repair(index_, known, host_.loop.now(), retry.attempt);
-  if (const auto move = moves_.find(mark); !plan.order && move != moves_.end())
-    plan.order = order_for(index_, known, move->second);
+  // A full zone or a full bin may refuse such a copy for ever, so it holds up nothing else.
+  const bool is_optional =
+      plan.order && is_copy(plan.order->kind) && !is_in_need_of_copy(index_, known);
+  if (const auto move = moves_.find(mark); move != moves_.end() && (!plan.order || is_optional)) {
+    if (auto order = order_for(index_, known, move->second)) return order;
+  }
+  if (is_optional && is_resting({plan.order->target->id, known.is_binned()})) {
+    ++retries_[mark].attempt;
+    review_at(mark, host_.loop.now() + kRestWhenFull +
+                        1ms * static_cast<int64_t>(host_.random.below(kLongestOfferPauseMs)));
+    return std::nullopt;
+  }
   if (!plan.order) {
     retries_.erase(mark);
     review_at(mark, plan.look_again);
   }
   return std::move(plan.order);
+}
+
+bool Repairer::is_resting(const Offer& offer) const {
+  const auto refused = refused_at_.find(offer);
+  return refused != refused_at_.end() && host_.loop.now() < refused->second + kRestWhenFull;
 }
 
 // The recorders take turns, each starting as many as it can.
@@ -126,11 +146,11 @@ bool Repairer::start(const RecorderId& actor, const Turn& turn) {
   if (!dispatcher_.has_room(*order)) return false;
   running_.insert(mark);
   moves_.erase(mark);
-  tasks_.spawn(follow(mark, order->kind, give(mark, *order)));
+  tasks_.spawn(follow(mark, order->kind, {order->target->id, turn.is_binned}, give(mark, *order)));
   return true;
 }
 
-os::Task<bool> Repairer::give(const MarkId& mark, const RepairOrder& order) {
+os::Task<os::Outcome<>> Repairer::give(const MarkId& mark, const RepairOrder& order) {
   const auto about_holds = [&](auto request) {
     request.set_mark(mark.bytes());
     for (const HoldId& hold : order.holds) request.add_holds(hold.bytes());
@@ -152,14 +172,29 @@ os::Task<bool> Repairer::give(const MarkId& mark, const RepairOrder& order) {
   return dispatcher_.give(order, request);
 }
 
-os::Task<> Repairer::follow(MarkId mark, Kind kind, os::Task<bool> order) {
-  const bool done = co_await order;
+os::Task<> Repairer::follow(MarkId mark, Kind kind, Offer offer, os::Task<os::Outcome<>> order) {
+  const os::Outcome<> done = co_await order;
   running_.erase(mark);
   Retry& retry = retries_[mark];
   retry.not_before = host_.loop.now() + kReportTime + index_.fleet().news_gap();
   if (!done) retry.after_failure(host_);
+  if (done) retry.refusals = 0;
+  if (!done && is_copy(kind) && done.error().cause() == Cause::kDiskFull) {
+    ++retry.refusals;
+    refused_at_[offer] = host_.loop.now();
+  }
   review_at(mark, retry.not_before);
   if (done && kind == Kind::kDropSpares) ++spares_dropped_;
+}
+
+std::set<MarkId> Repairer::marks_without_room() const {
+  std::set<MarkId> marks;
+  for (const auto& [id, retry] : retries_) {
+    if (retry.refusals < protocol::kTargetsTried) continue;
+    const Mark* mark = index_.marks().find(id);
+    if (mark != nullptr && is_in_need_of_copy(index_, *mark)) marks.insert(id);
+  }
+  return marks;
 }
 
 protocol::GetStatus::Repair Repairer::progress() const {

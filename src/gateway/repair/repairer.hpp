@@ -18,7 +18,10 @@ class Repairer {
 
   void review(const MarkId& mark) { review_at(mark, host_.loop.now()); }
   HistoryRepairer& history() { return history_; }
+  const HistoryRepairer& history() const { return history_; }
   protocol::GetStatus::Repair progress() const;
+  // They need a copy, which every recorder that was tried has refused. Repair goes on trying.
+  std::set<MarkId> marks_without_room() const;
 
  private:
   // Among equally urgent marks, each gateway takes the sessions in an order of its own. So they
@@ -34,17 +37,21 @@ class Repairer {
     auto operator<=>(const Turn&) const = default;
   };
   using Queue = std::set<Turn>;
+  // To whom, and whether of a released mark: a live one may find room where that finds none.
+  using Offer = std::pair<RecorderId, bool>;
 
   os::Task<> run();
   void balance();
   void review_at(const MarkId& mark, os::Time time);
   void review_due();
   std::optional<RepairOrder> plan(const MarkId& mark);
+  bool is_resting(const Offer& offer) const;
   void start_some();
   // False if the mark must wait for a recorder, and keep its place.
   bool start(const RecorderId& actor, const Turn& turn);
-  os::Task<bool> give(const MarkId& mark, const RepairOrder& order);
-  os::Task<> follow(MarkId mark, RepairOrder::Kind kind, os::Task<bool> order);
+  os::Task<os::Outcome<>> give(const MarkId& mark, const RepairOrder& order);
+  os::Task<> follow(MarkId mark, RepairOrder::Kind kind, Offer offer,
+                    os::Task<os::Outcome<>> order);
 
   os::Host& host_;
   const Index& index_;
@@ -59,7 +66,8 @@ class Repairer {
   RecorderId last_turn_;
   std::set<MarkId> running_;
   std::unordered_map<MarkId, Retry> retries_;
-  Moves moves_;  // Each is tried once.
+  std::map<Offer, os::Time> refused_at_;  // When each last found no room.
+  Moves moves_;                           // Each is tried once.
 
   uint64_t lot_factor_;  // Random and odd.
   size_t zones_ = 0;

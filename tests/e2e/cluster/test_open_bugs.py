@@ -24,7 +24,6 @@ from harness import BIN, run
     ("gateway_test", "EarlyMoments.DISABLED_AMarkOfOneHoldThatLosesEveryCopy*"),
     ("recorder_test", "Bin.DISABLED_NewMarksFillTheShareThoughItHasOnlyLastCopies*"),
     ("ledger_test", "ForgottenPurge.DISABLED_DoesNotComeBackFromAnOldDisk"),
-    ("uplink_test", "TightDisks.DISABLED_GetItTooThoughTheRoomHasEndedByThen"),
     ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
 ])
