@@ -27,7 +27,13 @@ The repair of a released mark takes nothing from the bin, or two of them would p
 
 `tickrec-simulate --bins` fills every disk with released marks. In its seed 2 the bin and the ledger together left rooms no space, so recorders refused streams, and gateways send no repairs to such a one. No repair came to thin the bin.
 Now a bin's room leaves out the ledger's files even at the largest share, and a recorder that must refuse a stream thins what its bin has too much.
-The seed then still had one mark in two zones of three, as the third zone's only recorder had no room for three live rooms. Rule 8 allows that, so this scenario asks for two zones, where the others ask for three.
+The seed then still had one mark in two zones of three, as the third zone's only recorder had no room for three live rooms. Rule 8 allows that, so this scenario came to ask for two zones, where the others ask for three.
+
+A model that wrote neither has read that change, and the one to `Bin.RepairTakesItsThirdCopiesButNeverItsSecond`.
+
+- **The scenario had been eased too far.** It would have passed a repair that never tried a third zone. It now asks for three, unless each recorder of some zone has refused a repair or all new data in the last 20 s.
+  A version that excused only the missing zone failed in seed 21: gateways aim at as many zones as take data, so a full zone that has a copy lowers the aim too.
+- **The test is as strict as the one it replaced.** It asks for exactly two copies of every mark after racing repairs, so both too much thinning and too little fail it.
 
 ## What it costs
 

@@ -113,9 +113,17 @@ bool Audit::repair_had_room() const {
   return referee_.repair_refused < studio_.universe.now() - 20s;
 }
 
-// Rule 8 asks for two. A third is for one that takes data, which a small zone with a full bin may
-// not.
-unsigned Audit::zones_for_repair() const { return referee_.ballast.empty() ? kCopies : 2; }
+// Rule 8 asks for two. Only released marks can excuse the lack of a third, and only if every
+// recorder of some zone has lately been too full.
+unsigned Audit::zones_for_repair() const {
+  std::set<std::string> with_room;
+  for (const auto& [address, options] : studio_.recorder_options) {
+    const auto was_full = referee_.was_full.find(address);
+    if (was_full == referee_.was_full.end() || was_full->second < studio_.universe.now() - 20s)
+      with_room.insert(options.zone);
+  }
+  return referee_.ballast.empty() || with_room.size() >= studio_.shape.zones ? kCopies : 2;
+}
 
 void Audit::check_copies() {
   for (const auto& [id, seen] : referee_.holds) {

@@ -103,6 +103,7 @@ class Referee {
   bool set_up_is_over = false;  // By an entry that was chosen.
   bool ledger_was_full = false;
   os::Time repair_refused = os::Time::min();  // When a recorder last rightly had no room for one.
+  std::map<os::Address, os::Time> was_full;   // When each last refused a repair, or all new data.
   uint64_t refusals = 0;                      // Of presses.
   os::Address leader;                         // The keeper that last proposed an entry.
   Verdict verdict;

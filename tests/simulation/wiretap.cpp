@@ -60,6 +60,8 @@ void Wiretap::on(const Call& call, const Keep& keep, const Keep::Reply& reply) {
   if (reply.answer() == Keep::Reply::SHARE_FULL) {
     referee_.reach("a share was full");
     seen.full.insert(call.to);
+    if (keep.repair() && !referee_.ballast.contains(mark))
+      referee_.was_full[call.to] = studio_.universe.now();
     if (keep.repair() && !referee_.ballast.contains(mark) && may_be_full_without_ballast(call.to))
       referee_.repair_refused = studio_.universe.now();
   }
@@ -188,6 +190,7 @@ void Wiretap::on(const Call& call, const Inventory& inventory, const Inventory::
     check_tombstone(call, tombstone);
     purged_[MarkId(tombstone.mark())][recorder] = call.sent;
   }
+  if (!inventory.usage().trouble().empty()) referee_.was_full[recorder] = studio_.universe.now();
   evicted_bytes_[recorder] = inventory.usage().counters().at("evicted_bytes");
 }
 
