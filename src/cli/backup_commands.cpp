@@ -52,6 +52,7 @@ std::vector<MarkId> marks_to_set_aside(Context& context, const BackupFolder& fol
 
 struct Chosen {
   std::set<MarkId> marks;  // By id: neighbours in time share a world, which jobs would fetch twice.
+  std::set<MarkId> in_bin;  // Those of them that only an undo would let it copy.
   bool is_confirmed = true;
   bool may_lack_marks = false;  // That only silent recorders know of.
 };
@@ -64,8 +65,13 @@ Chosen choose(Context& context, const MarkChoice& choice, const BackupFolder& fo
   chosen.is_confirmed = found.as_of().confirmed();
   chosen.may_lack_marks = found.silent_recorders() > 0 &&
                           rerun::SilentRecorders(cluster_of(context)).could_hide_a_mark();
-  for (const protocol::MarkSummary& summary : found.marks())
-    chosen.marks.emplace(summary.mark().id());
+  for (const protocol::MarkSummary& summary : found.marks()) {
+    const MarkId mark(summary.mark().id());
+    chosen.marks.insert(mark);
+    if (summary.restorable_until_unix_ms() != 0 && !exists(folder.file_of(mark)) &&
+        !exists(folder.file_of(mark, Shelf::kReleased)))
+      chosen.in_bin.insert(mark);
+  }
   if (choice.empty()) return chosen;
   const protocol::SearchMarks::Reply live = search_marks(context, {});
   chosen.is_confirmed = chosen.is_confirmed && live.as_of().confirmed();
@@ -98,7 +104,10 @@ struct Backup {
     context.ask(protocol::GetVersion());  // No folder is made for a cluster that is not there.
     BackupFolder folder(path, BackupFolder::Use::kWrite);
     const uint64_t damaged = folder.objects().check();
-    const auto [chosen, is_list_confirmed, may_lack_marks] = choose(context, choice, folder);
+    const auto [chosen, in_bin, is_list_confirmed, may_lack_marks] =
+        choose(context, choice, folder);
+    for (const MarkId& mark : in_bin)
+      jobs.problems[mark] = "it is released, and can be copied only after 'tickrec release --undo'";
     const std::vector<MarkId> marks(chosen.begin(), chosen.end());
     rerun::BackupCounts counts;
     uint64_t released = 0;

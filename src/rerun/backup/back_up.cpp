@@ -32,17 +32,9 @@ bool has_objects(BackupFolder& folder, const BackedUpMark& mark) {
                              [&](const ObjectId& id) { return folder.objects().has(id); });
 }
 
-// A key keeps its edits in the backup while those are the newer: a restore may be yet to come.
-std::vector<Fact> merged(const std::vector<Fact>& in_cluster, const std::vector<Fact>& backed_up) {
-  const auto stays = [&](const Fact& edit) {
-    return is_newer_in_backup(edit.key(), backed_up, in_cluster);
-  };
-  std::vector<Fact> edits;
-  std::ranges::copy_if(backed_up, std::back_inserter(edits), stays);
-  std::ranges::copy_if(in_cluster, std::back_inserter(edits),
-                       [&](const Fact& edit) { return moves_with_its_mark(edit) && !stays(edit); });
-  std::ranges::stable_sort(edits, {}, &Fact::key);
-  return edits;
+std::vector<Fact> merged(std::vector<Fact> in_cluster, const std::vector<Fact>& backed_up) {
+  std::erase_if(in_cluster, [](const Fact& edit) { return !moves_with_its_mark(edit); });
+  return edits_to_back_up(backed_up, in_cluster);
 }
 
 void copy_objects(Recording& recording, const Hold& hold, ObjectFolder& objects,

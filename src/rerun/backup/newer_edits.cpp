@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 
 #include "protocol/restored_edits.hpp"
 
@@ -26,6 +27,24 @@ const Fact* latest(const std::string& key, const std::vector<Fact>& edits) {
   return found == edits.rend() ? nullptr : &*found;
 }
 
+bool are_one_edit(const Fact& one, const Fact& other) {
+  return one.key() == other.key() && one.id() == other.id() && one.value() == other.value() &&
+         one.unix_ms() == other.unix_ms();
+}
+
+bool is_among(const Fact& edit, const std::vector<Fact>& edits) {
+  return std::ranges::any_of(edits, [&](const Fact& other) { return are_one_edit(edit, other); });
+}
+
+// Whether people have set the key in two clusters, apart, and the backup's was set later.
+bool is_later_in_backup(const std::string& key, const std::vector<Fact>& backed_up,
+                        const std::vector<Fact>& in_cluster) {
+  const Fact* const own = latest(key, backed_up);
+  return own != nullptr && std::ranges::none_of(in_cluster, [&](const Fact& edit) {
+           return edit.key() == key && time_of(edit) >= time_of(*own);
+         });
+}
+
 }  // namespace
 
 uint64_t nonce_to_restore(const MarkId& mark, const std::string& key,
@@ -38,13 +57,34 @@ bool is_newer_in_backup(const std::string& key, const std::vector<Fact>& backed_
   const Fact* const own = latest(key, backed_up);
   const Fact* const theirs = latest(key, in_cluster);
   if (own == nullptr || theirs == nullptr) return own != nullptr;
-  const auto is_theirs = [&](const Fact& edit) {
-    return edit.key() == key && edit.id() == theirs->id() && edit.value() == theirs->value() &&
-           edit.unix_ms() == theirs->unix_ms();
-  };
-  if (std::ranges::any_of(backed_up, is_theirs)) return !is_theirs(*own);
+  if (is_among(*theirs, backed_up)) return !are_one_edit(*theirs, *own);
   const std::optional<uint64_t> as_of = restored_as_of(*theirs);
   return as_of && *as_of < time_of(*own);
+}
+
+std::vector<Fact> edits_to_back_up(const std::vector<Fact>& backed_up,
+                                   const std::vector<Fact>& in_cluster) {
+  std::set<std::string> keys;
+  for (const std::vector<Fact>* side : {&backed_up, &in_cluster}) {
+    for (const Fact& edit : *side) keys.insert(edit.key());
+  }
+  std::vector<Fact> edits;
+  for (const std::string& key : keys) {
+    const bool stays = is_newer_in_backup(key, backed_up, in_cluster) ||
+                       is_later_in_backup(key, backed_up, in_cluster);
+    const size_t first = edits.size();
+    std::ranges::copy_if(backed_up, std::back_inserter(edits), [&](const Fact& edit) {
+      return edit.key() == key && (stays || !is_among(edit, in_cluster));
+    });
+    if (stays) continue;
+    const bool is_of_two_clusters = edits.size() > first;
+    std::ranges::copy_if(in_cluster, std::back_inserter(edits),
+                         [&](const Fact& edit) { return edit.key() == key; });
+    // Whoever reads the file takes the highest counter.
+    for (size_t place = first; is_of_two_clusters && place < edits.size(); ++place)
+      edits[place].set_counter(place - first + 1);
+  }
+  return edits;
 }
 
 }  // namespace tickrec::rerun

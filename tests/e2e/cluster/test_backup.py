@@ -378,6 +378,37 @@ def test_a_wrong_or_busy_folder_is_left_alone(make_small, folder):
         assert "is using" in cluster.tickrec("backup", folder, code=REFUSED).stderr
 
 
+def test_a_stand_ins_edits_come_home_and_stay_in_the_backup(make_small, folder):
+    site, stand_in, drill = make_small(), make_small(), make_small()
+    mark, = record(site, 100)
+    for owner in "ana", "bo":
+        site.tickrec("edit", mark, "--status=open", "--owner", owner)
+    back_up(site, folder)
+    site.tickrec("edit", mark, "--owner=cy")  # No backup has this.
+    recover(stand_in, folder)
+    stand_in.tickrec("edit", mark, "--status=fixed", "--owner=di")
+    back_up(stand_in, folder)
+    recover(site, folder)
+    assert listed(site)[mark]["facts"] == {"status": "fixed", "owner": "cy"}
+    back_up(site, folder)
+    assert counts(back_up(site, folder)) == {"unchanged": 1}
+    recover(drill, folder)
+    assert listed(drill)[mark]["facts"] == {"status": "fixed", "owner": "di"}
+    site.tickrec("edit", mark, "--status=ignored", "--owner=ed")
+    back_up(site, folder)
+    recover(drill, folder)
+    assert listed(drill)[mark]["facts"] == {"status": "ignored", "owner": "ed"}
+
+
+def test_a_released_mark_that_a_filter_chooses_is_named(make_small, folder):
+    cluster = make_small()
+    released, live = record(cluster, 100, 200)
+    cluster.tickrec("release", released)
+    report = back_up(cluster, folder, "--state=any", code=REFUSED)
+    assert [each["mark"] for each in report["problems"]] == [released]
+    assert (folder / f"marks/{live}.tickrec").exists()
+
+
 def test_an_edit_of_one_field_makes_no_other_newer(make_small, tmp_path):
     first, second, third = make_small(), make_small(), make_small()
     mark, = record(first, 100)
