@@ -35,6 +35,11 @@ std::optional<uint64_t> number(const Query& query, const std::string& name) {
   return parse_whole_number(digits, name);
 }
 
+// With `early`, a patch takes over at step 0, and not where the mark's window starts.
+bool plays_from_step_0(const Query& query, const rerun::Trial& trial) {
+  return trial.patched && !trial.first_step_is_chosen && number(query, "early").value_or(0) != 0;
+}
+
 std::string report_view(const Query& query, rerun::Recording& recording, rerun::Trial trial) {
   if (const std::string lua = text(query, "check"); !lua.empty()) trial.check = {"check", lua};
   trial.prove = number(query, "quick").value_or(0) == 0;
@@ -45,7 +50,11 @@ std::string report_view(const Query& query, rerun::Recording& recording, rerun::
 std::string blame_view(const Query& query, rerun::Recording& recording, rerun::Trial trial) {
   rerun::BlameQuestion question{text(query, "path"),
                                 {.step = number(query, "step"), .to = number(query, "to")}};
-  if (trial.first_step_is_chosen) question.steps.from = number(query, "from");
+  if (plays_from_step_0(query, trial)) {
+    trial.first_step_is_chosen = true;
+    trial.steps.first = Step(0);
+  }
+  if (trial.first_step_is_chosen) question.steps.from = trial.steps.first.number();
   return to_line(to_json(rerun::blame(recording, std::move(trial), question)));
 }
 
@@ -173,7 +182,7 @@ std::string Views::answer(const Query& query, const Bench& bench) {
   // Marks of one session share a play only if the patch takes over at the same step.
   const bool starts_as_usual = trial.patched && !trial.first_step_is_chosen;
   Step patch_start = starts_as_usual ? recording().window().first : trial.steps.first;
-  if (starts_as_usual && number(query, "early").value_or(0) != 0) patch_start = Step(0);
+  if (plays_from_step_0(query, trial)) patch_start = Step(0);
   Recent<Played>& recent = trial.steps.count() == 1 ? single_steps_ : timelines_;
   const auto played = recent.find_or_keep(
       fmt::format("{} {} {} {} {} {} {}", to_hex(mark.mark().session()), patch_start.number(),

@@ -256,6 +256,15 @@ bool Matcher::logged_after(Step step, Step reached) const {
                         last - step);
 }
 
+bool Matcher::logged_since_frame_before(const Frames& frames, uint64_t number) const {
+  const auto frame = frames.find(number);
+  const Step step = frame->second.shown;
+  const Step first =
+      frame == frames.begin() ? Step(0) : std::min(std::prev(frame)->second.shown, step);
+  return std::cmp_equal(std::distance(logged_.upper_bound(first), logged_.upper_bound(step)),
+                        step - first);
+}
+
 void Matcher::match_inputs(const Client& client, Step step, ClientView& view) const {
   const Journeys journeys(client.frames, client.applied, patience_);
   const Step reached = reached_while_showing(client.frames, step);
@@ -263,7 +272,9 @@ void Matcher::match_inputs(const Client& client, Step step, ClientView& view) co
     if (frame.shown != step) continue;
     for (const format::SentInput& sent : frame.sent) {
       Input& input = view.sent.emplace_back(journeys.sent_seeing(step, sent));
-      if (!input.applied_at && logged_after(step, reached)) input.fate = Fate::kLost;
+      if (!input.applied_at && logged_after(step, reached) &&
+          logged_since_frame_before(client.frames, number))
+        input.fate = Fate::kLost;
     }
   }
   const auto applied = client.applied.find(step);

@@ -94,6 +94,8 @@ class Matcher {
 
   // From `step` until long enough after `reached`.
   bool logged_after(Step step, Step reached) const;
+  // A frame has all that was sent since the one before, however long ago that was drawn.
+  bool logged_since_frame_before(const Frames& frames, uint64_t number) const;
   void match_inputs(const Client& client, Step step, ClientView& view) const;
 
   Patience patience_;

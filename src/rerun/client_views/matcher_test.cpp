@@ -67,6 +67,22 @@ Play::Delay usually(uint64_t usual, uint64_t odd_step, std::optional<uint64_t> o
   return [=](uint64_t step) { return step == odd_step ? odd : usual; };
 }
 
+TEST(Matcher, CallsNoInputLostThatMayHaveBeenAppliedBeforeTheLogThatItHas) {
+  for (const bool has_frame_before : {true, false}) {
+    Play play;
+    play.run();
+    // From step 50 it draws nothing, so the frame of step 200 has all the inputs since.
+    for (size_t step = 50; step < 200; ++step)
+      play.frames[200].sent.push_back(play.frames[step].sent[0]);
+    play.frames[49].number = play.frames[199].number;
+    play.frames.erase(play.frames.begin() + (has_frame_before ? 50 : 0), play.frames.begin() + 200);
+    play.log.erase(play.log.begin(), play.log.find(100));
+    const ClientView view = play.view(200);
+    EXPECT_EQ(view.sent.size(), 151);
+    EXPECT_EQ(std::ranges::count(view.sent, Fate::kLost, &Input::fate), 0);
+  }
+}
+
 TEST(Matcher, FollowsInputsAndMessagesOnAGoodNetwork) {
   const ClientView view = Play().run().view(100);
   EXPECT_EQ(view.frames, 1);

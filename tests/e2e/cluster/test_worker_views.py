@@ -61,6 +61,14 @@ def test_a_patched_world_is_not_called_verified(shop, cluster):
     assert not changes[-1]["verified"]
 
 
+def test_blame_and_inspect_show_one_play_of_a_patch_from_step_0(shop, cluster):
+    original, patch = shop.build_all(COUNTER, edited(COUNTER, "-= 10", "-= 5"))
+    views, api = f"marks/{mark_in(cluster, original, 200, lead=50)}/rerun", Client(cluster)
+    for view in "inspect", "blame":
+        send(api, "POST", f"{views}/{view}?path=hp&early=1", patch.read_bytes())
+        assert str(json.load(api.connection.getresponse())["value"]) == "95", view
+
+
 def test_a_step_is_inspected_though_its_messages_do_not_fit_in_the_answer(shop, cluster):
     game = edited(COUNTER, "++steps;", """++steps;
         for (int i = 0; n == 60 && i < 3000; ++i) tickrec::send_message(1, std::string(10000, 'a'));
