@@ -144,7 +144,8 @@ class TracedStep {
 
   const PathState& before() const { return before_; }
 
-  std::vector<Store> stores(TailCalls& tail_calls, const Progress& progress) const {
+  // Nothing if another thread has run into one of the breakpoints of `tail_calls`.
+  std::optional<std::vector<Store>> stores(TailCalls& tail_calls, const Progress& progress) const {
     const Step step = step_;
     PlayerOptions player = replay_.player().options().silent();
     player.debuggable = true;
@@ -175,12 +176,13 @@ class TracedStep {
       std::erase_if(outcome.hit, [](const Trap& trap) { return !trap.is_watch(); });
       if (!outcome.hit.empty()) take(outcome.hit, traced.process(), watcher, stacks, stores);
     }
+    if (traced.failure() == kFailureOfOtherThread) return std::nullopt;
     if (!is_unfinished_ && !traced.failure().empty())
       fail(Cause::kSystem, "step {} could not be watched: {}", step, traced.failure());
     if (!is_unfinished_ && is_new(after_, stores)) stores.push_back({after_});
     // As for any step, it does not count if it has put the value back.
     if (is_unfinished_ && !stores.empty() && stores.back().result.identity == before_.identity)
-      return {};
+      stores.clear();
     for (Store& store : stores) {
       if (store.result.identity == before_.identity) store.result.text = before_.text;
       if (store.result.identity == after_.identity) store.result.text = after_.text;
@@ -256,6 +258,28 @@ std::vector<Store> joined(std::vector<Store> stores, const PathState& before) {
   return writes;
 }
 
+// A first play shows the calls that lead to each store, and a second the tail calls within those.
+std::vector<Store> stores_with_whole_stacks(const TracedStep& step, const elf::File& library,
+                                            const Progress& progress) {
+  TailCalls none(library);
+  const std::optional<std::vector<Store>> first = step.stores(none, progress);
+  // Other threads share the libraries' code. Without that, only frames of libraries can be missing.
+  for (const bool follows_libraries : {true, false}) {
+    if (!first) break;
+    TailCalls tail_calls(library);
+    for (const Store& store : *first) {
+      for (const SourceFrame& frame : store.stack) {
+        if (frame.return_address != 0 && (follows_libraries || frame.is_games_own()))
+          tail_calls.follow_call(frame.return_address);
+        if (frame.is_games_own()) break;
+      }
+    }
+    if (tail_calls.traps().empty()) return *first;
+    if (auto second = step.stores(tail_calls, progress)) return *std::move(second);
+  }
+  fail(Cause::kRefused, "the write could not be watched: {}", kFailureOfOtherThread);
+}
+
 }  // namespace
 
 const SourceFrame* ValueWrite::culprit() const {
@@ -267,15 +291,7 @@ std::vector<ValueWrite> writes_in_next_step(Replay& replay, const std::string& p
   const Step number = replay.step() + 1;
   const std::vector<types::PathPart> parts = types::parse_path(path);
   const TracedStep step(replay, parts, is_unfinished);
-  TailCalls tail_calls(replay.program().file());
-  std::vector<Store> stores = step.stores(tail_calls, progress);
-  for (const Store& store : stores) {
-    for (const SourceFrame& frame : store.stack) {
-      if (frame.return_address != 0) tail_calls.follow_call(frame.return_address);
-      if (frame.is_games_own()) break;
-    }
-  }
-  if (!tail_calls.traps().empty()) stores = step.stores(tail_calls, progress);
+  std::vector<Store> stores = stores_with_whole_stacks(step, replay.program().file(), progress);
 
   std::vector<ValueWrite> writes;
   std::string old = step.before().text;

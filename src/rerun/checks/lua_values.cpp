@@ -20,6 +20,7 @@
 #include "rerun/checks/lua_step.hpp"
 #include "rerun/checks/lua_unsigned.hpp"
 #include "rerun/checks/lua_widths.hpp"
+#include "rerun/checks/stack_variables.hpp"
 #include "rerun/checks/wrappers.hpp"
 #include "state/types/fingerprint.hpp"
 
@@ -325,6 +326,7 @@ int index_part(lua_State* lua) {
   const std::optional<Value> field = field_of(lua, part, {name, length});
   // A misspelt field must not read as nil. This throws, and lists the fields that there are.
   if (!field) part.object.check_path(name);
+  if (!field && object.is_root()) require_absent_stack_variable(object.world_view(), name);
   if (!field && is_compared_unasked(lua, 2)) refuse_metamethod(object, "__index");
   if (!field && form == Value::Form::kTable) refuse_enum_that_a_script_keeps_by_number(lua, object);
   if (!field && form != Value::Form::kTable) {

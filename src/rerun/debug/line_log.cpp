@@ -84,6 +84,7 @@ LogEnd log_line(Seeker& seeker, const LogRequest& request,
   if (end.is_null()) fail(Cause::kSystem, "gdb {} before the last step", gdb.describe());
   if (end.contains("error"))
     fail(Cause::kInvalid, "{}", printable(end["error"].get<std::string>()));
+  if (end["failure"] == kFailureOfOtherThread) fail(Cause::kRefused, "{}", kFailureOfOtherThread);
   return {end["line"].get<uint32_t>(), Step(end["step"].get<uint64_t>()), end["is_cut"].get<bool>(),
           end["failure"].get<std::string>(),
           is_any_optimised(seeker.start().program->file(),

@@ -1,5 +1,8 @@
 #include "rerun/debug/traced_replay.hpp"
 
+#include <csignal>
+
+#include "base/process.hpp"
 #include "tickrec/game.h"
 
 namespace tickrec::rerun {
@@ -47,8 +50,12 @@ TracedReplay::Outcome TracedReplay::run(const Traps& traps) {
   is_gone_ = halt == Tracee::Halt::kGone;
   if (is_gone_ || (halt == Tracee::Halt::kPaused && is_fed_)) {
     feeder_.join();
+    if (is_gone_ && !has_raised_sigtrap_ &&
+        failure_.find(ProcessEnd{.signal = SIGTRAP}.describe()) != failure_.npos)
+      failure_ = kFailureOfOtherThread;
     return {.has_ended = true};
   }
+  has_raised_sigtrap_ = has_raised_sigtrap_ || tracee_.fault() == SIGTRAP;
   const bool begins_step = hit.contains(step_entry_);
   if (begins_step) ++step_;
   if (!traps.contains(step_entry_)) hit.erase(step_entry_);

@@ -8,6 +8,11 @@
 
 namespace tickrec::rerun {
 
+// The failure() of a game in which a breakpoint has ended a thread that is not traced.
+constexpr std::string_view kFailureOfOtherThread =
+    "an outside job or an engine's own thread runs that code, and tickrec cannot stop those; use "
+    "`tickrec debug --attach`";
+
 // A replay that moves forwards from trap to trap, within its steps.
 class TracedReplay {
  public:
@@ -39,6 +44,7 @@ class TracedReplay {
   const Trap step_entry_;
   Step step_;
   bool is_gone_ = false;
+  bool has_raised_sigtrap_ = false;  // The traced thread, by itself.
   std::string failure_;
   std::atomic<bool> is_fed_ = false;
   std::jthread feeder_;

@@ -66,6 +66,28 @@ std::optional<Dwarf_Die> find_function(Dwarf_Die scope, uint64_t instruction, in
   return found;
 }
 
+// That of the function which a scope is, or else `outer`.
+std::string_view function_name(Dwarf_Die scope, std::string_view outer) {
+  if (tag_of(scope) == DW_TAG_lexical_block) return outer;
+  return name_of(scope).substr(0, name_of(scope).find_first_of("<.[("));
+}
+
+void add_local_names(Dwarf_Die scope, std::string_view outer, std::set<std::string>& names,
+                     int depth = 0) {
+  const int tag = tag_of(scope);
+  const bool is_code =
+      tag == DW_TAG_subprogram || tag == DW_TAG_inlined_subroutine || tag == DW_TAG_lexical_block;
+  if (depth == kDeepestNesting) return;
+  const std::string_view function = is_code ? function_name(scope, outer) : "";
+  for_each_child(scope, [&](Dwarf_Die child) {
+    if (tag_of(child) != DW_TAG_variable && tag_of(child) != DW_TAG_formal_parameter) {
+      add_local_names(child, function, names, depth + 1);
+    } else if (is_code && !name_of(child).empty()) {
+      names.insert(std::string(function) + "::" + std::string(name_of(child)));
+    }
+  });
+}
+
 // Those of one function's frame, with the functions that are inlined into it there.
 class VariableReader {
  public:
@@ -74,8 +96,7 @@ class VariableReader {
 
   // Gives the line that the scope has reached.
   uint64_t read(Dwarf_Die scope, std::string_view function, int depth = 0) {
-    if (tag_of(scope) != DW_TAG_lexical_block)
-      function = name_of(scope).substr(0, name_of(scope).find_first_of("<.[("));
+    function = function_name(scope, function);
     std::optional<uint64_t> line;
     for_each_child(scope, [&](Dwarf_Die child) {
       const bool is_call = tag_of(child) == DW_TAG_inlined_subroutine;
@@ -100,6 +121,7 @@ class VariableReader {
 
   std::vector<FrameVariable> variables;
   std::set<std::string> names;
+  std::set<std::string> hidden_names;
 
  private:
   bool is_static(Dwarf_Die variable) const {
@@ -118,11 +140,17 @@ class VariableReader {
   void add(Dwarf_Die entry, std::string_view function) {
     std::span<const Dwarf_Op> steps = location_of(entry, DW_AT_location, instruction_);
     const Type* const type = steps.empty() ? nullptr : reader_.read_type_of(entry);
+    const std::string name = std::string(function) + "::" + std::string(name_of(entry));
+    if (!has(entry, DW_AT_location)) hidden_names.insert(name);
     if (type == nullptr || type->size == 0 || name_of(entry).empty()) return;
     if (steps.size() == 2 && steps[1].atom == DW_OP_piece && steps[1].number == type->size)
       steps = steps.first(1);
-    FrameVariable variable{std::string(function) + "::" + std::string(name_of(entry)), type};
-    if (steps.size() == 1 && place(variable, steps[0])) variables.push_back(std::move(variable));
+    FrameVariable variable{name, type};
+    if (steps.size() == 1 && place(variable, steps[0])) {
+      variables.push_back(std::move(variable));
+    } else {
+      hidden_names.insert(name);
+    }
   }
 
   bool place(FrameVariable& variable, Dwarf_Op step) const {
@@ -188,6 +216,7 @@ const std::vector<FrameVariable>& FrameTables::variables_at(uint64_t instruction
     reader_->finish();
     known->second.assign(found.variables.rbegin(), found.variables.rend());
     names_[instruction] = std::move(found.names);
+    hidden_names_[instruction] = std::move(found.hidden_names);
   }
   return known->second;
 }
@@ -196,6 +225,21 @@ bool FrameTables::has_variable(uint64_t instruction, const std::string& name) co
   variables_at(instruction);
   const std::lock_guard lock(mutex_);
   return names_[instruction].contains(name);
+}
+
+bool FrameTables::hides_variable(uint64_t instruction, const std::string& name) const {
+  variables_at(instruction);
+  const std::lock_guard lock(mutex_);
+  return hidden_names_[instruction].contains(name);
+}
+
+bool FrameTables::has_variable_anywhere(const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  if (!all_names_) {
+    all_names_.emplace();
+    for (const Dwarf_Die unit : index_->units) add_local_names(unit, "", *all_names_);
+  }
+  return all_names_->contains(name);
 }
 
 }  // namespace tickrec::types

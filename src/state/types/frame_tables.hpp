@@ -43,6 +43,10 @@ class FrameTables {
   const std::vector<FrameVariable>& variables_at(uint64_t instruction) const;
   // Whether a local of that name is in scope there, even if it has no place.
   bool has_variable(uint64_t instruction, const std::string& name) const;
+  // Whether one has been declared by then that the compiler has removed, or split up there.
+  bool hides_variable(uint64_t instruction, const std::string& name) const;
+  // Whether any function has one of that name. The first call reads all debug information.
+  bool has_variable_anywhere(const std::string& name) const;
 
  private:
   std::optional<Dwarf_Die> function_at(uint64_t instruction) const;
@@ -55,6 +59,8 @@ class FrameTables {
   mutable std::unordered_map<uint64_t, std::optional<FrameRule>> rules_;
   mutable std::unordered_map<uint64_t, std::vector<FrameVariable>> variables_;
   mutable std::unordered_map<uint64_t, std::set<std::string>> names_;
+  mutable std::unordered_map<uint64_t, std::set<std::string>> hidden_names_;
+  mutable std::optional<std::set<std::string>> all_names_;
 };
 
 }  // namespace tickrec::types

@@ -36,6 +36,7 @@ class Value {
   Form form() const;
   const Type& type() const { return *type_; }
   uint64_t address() const { return lua_ ? lua_->bits : address_; }
+  bool is_root() const { return is_root_; }
   // Whether it is what a variant holds.
   bool is_alternative() const { return alternatives_ != 0; }
   bool is_in_optional() const { return is_in_optional_; }

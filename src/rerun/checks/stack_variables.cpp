@@ -1,0 +1,36 @@
+#include "rerun/checks/stack_variables.hpp"
+
+#include "base/error.hpp"
+#include "base/text.hpp"
+#include "state/types/frame_tables.hpp"
+#include "state/types/threads.hpp"
+
+namespace tickrec::rerun {
+
+void require_absent_stack_variable(const types::WorldView& world, std::string_view name) {
+  const types::Program& program = world.program();
+  if (program.threads() == nullptr || name.find("::") == name.npos || name.starts_with("(thread"))
+    return;
+  const std::string plain(name.substr(0, name.find('#')));
+  const types::FrameTables* const tables = program.types().frames();
+  if (tables == nullptr || !tables->has_variable_anywhere(plain)) {
+    fail(Cause::kInvalid,
+         "this build has no variable '{}'. If it is spelt right, the compiler has removed it: "
+         "build with -O0, or make it a global",
+         printable(plain));
+  }
+  // One with a thread's number may be absent though another thread's is hidden.
+  if (plain != name) return;
+  for (const types::ThreadEntry& thread : types::threads_of(program, world.world())) {
+    for (const types::Frame& frame : types::frames_of(world, thread.record.stack)) {
+      if (types::is_runtimes(program, frame) || !tables->hides_variable(frame.instruction, plain))
+        continue;
+      fail(Cause::kInvalid,
+           "a thread waits where '{}' is, but the compiler has removed it or split it up: build "
+           "with -O0, or make it a global",
+           printable(plain));
+    }
+  }
+}
+
+}  // namespace tickrec::rerun
