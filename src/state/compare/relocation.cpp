@@ -177,8 +177,11 @@ const elf::Symbol* Relocation::counterpart(const elf::Symbol& original) const {
   if (std::next(first) == last && original_symbols_.count(stem) == 1)
     return first->second;  // Even if it has moved to another file.
 
-  const auto ours = duplicate_ids(original_symbols_, original);
+  auto ours = duplicate_ids(original_symbols_, original);
   const auto theirs = duplicate_ids(patched_symbols_, original);
+  // A grafted build has a replaced function twice, with one number: see elf::Entry.
+  if (ours.size() > theirs.size() && original.kind == elf::Symbol::Kind::kFunction)
+    ours.erase(std::ranges::unique(ours, {}, &elf::Symbol::number).begin(), ours.end());
   if (ours.size() == theirs.size())
     return theirs[std::ranges::find(ours, original.number, &elf::Symbol::number) - ours.begin()];
   if (original.address >= ingame::kGlobalsAddress) return nullptr;

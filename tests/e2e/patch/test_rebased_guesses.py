@@ -1,7 +1,7 @@
 """What a conversion guesses is held against the new build's own play, where that can be had."""
 import pytest
 
-from harness import INCONCLUSIVE, OK
+from harness import BIN, INCONCLUSIVE, OK
 from workshop import LUA_HOST, Workshop, edited, world
 
 known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
@@ -138,3 +138,14 @@ def test_a_scripts_tuned_number_does_not_go_to_an_entry_that_has_moved_up(shop):
     new = shop.build(edited(host, *WIND), edited(script, "{4,", "{9,"))
     rebased, own = seen_after_rebase(shop, old, new, "lua.seen", "expect(w.stuck == false)")
     assert rebased == own
+
+
+def test_a_session_that_a_patch_took_over_is_rebased(shop):
+    source = world("int distance = 0; /* paint */ int (*think)(int) = chase;",
+                   "distance += think(n);",
+                   "__attribute__((noinline)) int chase(int n) { return n % 5 + 1; }")
+    patched = edited(source, "+ 1;", "+ 2;")
+    old, patch, later = shop.build_all(source, patched, edited(patched, *PAINTED))
+    shop.tickrec("rerun", shop.play(old, 100, lead=50), "--take-over", "--build", patch, "--trust",
+                 "--", BIN / "duel-server", old, "", folder := shop.new_folder(), 40)
+    rebase(shop, shop.marked_file_in(folder), later, [])
