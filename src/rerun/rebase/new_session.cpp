@@ -65,11 +65,11 @@ class RunPacker {
 };
 
 // Each step keeps its actions, its readings and so its chain.
-void log_steps(Replay& replay, RunPacker& runs) {
+void log_steps(Replay& replay, bool opens_room, RunPacker& runs) {
   for (;;) {
     StepRecord record = replay.record();
     record.hash = StateHash{replay.answer().hash()};
-    if (replay.step() > replay.steps().first)
+    if (opens_room || replay.step() > replay.steps().first)
       record.messages = MessageDigest{replay.answer().digest()};
     runs.add(std::move(record));
     if (replay.at_end()) break;
@@ -110,9 +110,12 @@ format::MarkInfo mark_for(const Recording& recording, StepRange steps, const New
 
 }  // namespace
 
-void record_new_session(Recording& recording, const Snapshot& start, Step last,
-                        const PlayerOptions& player, const NewMark& identity, int file) {
-  const StepRange steps{start.step, last};
+void record_new_session(Recording& recording, const Snapshot& start, const Snapshot* opening,
+                        Step last, const PlayerOptions& player, const NewMark& identity, int file) {
+  const StepRange window{start.step, last}, steps{opening != nullptr ? Step(0) : start.step, last};
+  Replay replay(recording.session(), opening != nullptr ? *opening : start, steps,
+                {.player = player.silent(), .watch = true, .verify = false});
+  const Snapshot first = opening != nullptr ? replay.snapshot() : start;
   const format::PackedBuild build = format::pack_build(start.library);
   format::SessionInfo session = recording.session();
   session.set_parent_session(session.id());
@@ -121,7 +124,7 @@ void record_new_session(Recording& recording, const Snapshot& start, Step last,
   session.set_first_step(steps.first.number());
   session.set_build(build.id.bytes());
   session.set_revision(build.revision);
-  session.set_world_bytes(start.world->view().size());
+  session.set_world_bytes(first.world->view().size());
 
   format::ArchiveWriter archive(
       [&](uint64_t /*offset*/, BytesView bytes) { write_all(file, bytes); },
@@ -139,15 +142,17 @@ void record_new_session(Recording& recording, const Snapshot& start, Step last,
           start.first_answers ? format::after_set_up(*start.first_answers) : "";
       !answers.empty())
     add(format::pack_first_answers(answers, {steps.first, steps.first}));
-  add(pack_checkpoint(start));
+  add(pack_checkpoint(first));
+  if (opening != nullptr) add(pack_checkpoint(start));
   RunPacker runs(add);
-  Replay replay(recording.session(), start, steps,
-                {.player = player.silent(), .watch = true, .verify = false});
-  log_steps(replay, runs);
+  log_steps(replay, opening != nullptr, runs);
 
-  format::Hold hold = format::hold_for(format::plan_window(pieces, steps));
+  format::Hold hold = format::hold_for(format::plan_window(pieces, window));
+  if (opening != nullptr) {
+    for (const Piece& piece : pieces) archive.add(piece);
+  }
   hold.set_id(identity.hold);
-  *hold.mutable_mark() = mark_for(recording, steps, identity);
+  *hold.mutable_mark() = mark_for(recording, window, identity);
   *hold.mutable_session() = session;
   archive.add(hold);
   for (const auto& [key, value] : identity.edits) {

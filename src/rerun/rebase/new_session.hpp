@@ -16,8 +16,9 @@ struct NewMark {
 
 // Plays the recording's inputs from `start` to `last`, and writes that to `file` as the export of a
 // mark in a new session. The build may stop in the last step, as a room does that dies. Throws
-// Stopped if it does so earlier, and Unrecorded.
-void record_new_session(Recording& recording, const Snapshot& start, Step last,
-                        const PlayerOptions& player, const NewMark& identity, int file);
+// Stopped if it does so earlier, and Unrecorded. If `start` is what the build makes of a room of
+// its own, `opening` may be that room before step 0. The session then has the steps from there too.
+void record_new_session(Recording& recording, const Snapshot& start, const Snapshot* opening,
+                        Step last, const PlayerOptions& player, const NewMark& identity, int file);
 
 }  // namespace tickrec::rerun

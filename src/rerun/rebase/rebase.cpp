@@ -1,5 +1,7 @@
 #include "rerun/rebase/rebase.hpp"
 
+#include <unistd.h>
+
 #include "base/text.hpp"
 #include "rerun/checks/kept_check.hpp"
 #include "rerun/checks/lua_renames.hpp"
@@ -28,24 +30,27 @@ struct Accepted {
   Snapshot world;
   bool fails_check = false;
   bool has_other_set_up = false;  // It is converted, and a new room has tuned values.
+  bool is_own = false;            // The build has made it, from step 0.
 };
+
+// A room of the new build's own, before step 0.
+Snapshot opening_of(const Occasion& occasion) {
+  Recording& recording = occasion.recording;
+  return {.library = *occasion.trial.patched,
+          .log_cursor = {recording, recording.plan({Step(0), occasion.trial.steps.last})},
+          .program = occasion.patched,
+          .seed = recording.session().seed()};
+}
 
 Snapshot play_from_step_0(const Occasion& occasion) {
   const Trial& trial = occasion.trial;
-  const format::SessionInfo& session = occasion.recording.session();
   if (trial.announce && occasion.recording.time_to_play(trial.steps.first.number()) >= kLongWait)
     trial.announce("The build now plays from step 0, to show what world it makes itself.");
-  Replay room(
-      session,
-      {.library = *trial.patched,
-       .log_cursor = {occasion.recording, occasion.recording.plan({Step(0), trial.steps.last})},
-       .program = occasion.patched,
-       .seed = session.seed()},
-      trial.steps,
-      {.player = occasion.patch_player.silent(),
-       .watch = true,
-       .wait_at_first_step = true,
-       .verify = false});
+  Replay room(occasion.recording.session(), opening_of(occasion), trial.steps,
+              {.player = occasion.patch_player.silent(),
+               .watch = true,
+               .wait_at_first_step = true,
+               .verify = false});
   catch_up(room, trial);
   return room.snapshot();
 }
@@ -222,11 +227,12 @@ std::optional<Accepted> hold_against_own(Accepted converted, const Snapshot& own
                                          const Snapshot& recorded, const Occasion& occasion,
                                          Rebased& result) {
   const Likeness likeness = compare_with_own(recorded, converted.world, own);
-  if (likeness.is_same) return converted;
   Rebased other;
   std::optional<Report> report;
   std::optional<Accepted> found =
       try_world([&] { return own; }, kFromStep0, recorded, occasion, other, &report);
+  if (found) found->is_own = true;
+  if (likeness.is_same) return found ? found : converted;
   if (found && likeness.doubt) {
     result.evidence = other.evidence;
     result.explanation = other.explanation;
@@ -270,7 +276,9 @@ std::optional<Accepted> find_world(const Occasion& occasion,
   if (!has_start || result.starts_spoilt) return found;
   if (own) {
     found = try_world([&] { return *own; }, kFromStep0, recorded, occasion, result);
-    if (found) result.notes.clear();
+    if (!found) return found;
+    found->is_own = true;
+    result.notes.clear();
   } else if (found) {
     why_no_own.pop_back();
     result.notes.push_back("played from step 0, " + why_no_own);
@@ -316,10 +324,28 @@ std::string note_for_new_mark(const format::MarkInfo& old_mark, const std::strin
 }
 
 // The evidence came from another play than the one that was recorded.
-void require_exact_rerun(int file, const Trial& trial) {
+void require_exact_rerun(int file, StepRange steps, const Trial& trial) {
   FileRecording written(fmt::format("/proc/self/fd/{}", file));
-  const Report report = run_trial(written, {.steps = trial.steps, .player = trial.player.silent()});
+  const Report report = run_trial(written, {.steps = steps, .player = trial.player.silent()});
   if (report.verdict() == Verdict::kDiverged) throw Stopped(report.original.stop.value());
+}
+
+// A fix may mend a cause from before the window, and then needs those steps. If they cannot be
+// recorded, `file` is left empty.
+bool record_with_start(const Snapshot& own, const Occasion& occasion, const NewMark& identity,
+                       int file) {
+  const Trial& trial = occasion.trial;
+  const auto record = [&] {
+    const Snapshot opening = opening_of(occasion);
+    record_new_session(occasion.recording, own, &opening, trial.steps.last, occasion.patch_player,
+                       identity, file);
+    require_exact_rerun(file, trial.steps, trial);
+    require_exact_rerun(file, {Step(0), trial.steps.last}, trial);
+    return own;
+  };
+  if (std::string unused; attempt(record, unused)) return true;
+  if (ftruncate(file, 0) != 0 || lseek(file, 0, SEEK_SET) != 0) fail_errno("empty a memory file");
+  return false;
 }
 
 Rebased rebase_steps(Recording& recording, Trial trial, bool may_start_earlier,
@@ -365,9 +391,13 @@ Rebased rebase_steps(Recording& recording, Trial trial, bool may_start_earlier,
   const NewMark identity{random.id<SessionId>(), result.mark, random.id<HoldId>().bytes(),
                          note_for_new_mark(*recording.mark(), result.explanation),
                          edits_for_new_mark(edits, MarkId(recording.mark()->id()), result)};
-  record_new_session(recording, accepted->world, trial.steps.last, occasion.patch_player, identity,
-                     file);
-  require_exact_rerun(file, trial);
+  if (accepted->is_own && trial.steps.first != Step(0) && !trial.first_step_is_chosen) {
+    if (record_with_start(accepted->world, occasion, identity, file)) return result;
+    result.notes.emplace_back("the steps before these are left out, since they do not re-run");
+  }
+  record_new_session(recording, accepted->world, nullptr, trial.steps.last, occasion.patch_player,
+                     identity, file);
+  require_exact_rerun(file, trial.steps, trial);
   return result;
 }
 

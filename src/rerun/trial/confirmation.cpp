@@ -33,7 +33,7 @@ bool needs_confirming(Recording& recording, const Trial& trial, const PatchRun& 
   const bool passes_check = trial.prove && trial.check && report.verdict() == kDiffers &&
                             !report.patched->first_failure() && !report.cut_short;
   return (has_no_difference(report) || report.verdict() == kCrashed || passes_check) &&
-         recording.session().parent_session().empty() &&
+         (recording.session().parent_session().empty() || recording.session().rebased()) &&
          recording.reaches({Step(0), report.steps.last});
 }
 

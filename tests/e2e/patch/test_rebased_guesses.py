@@ -2,13 +2,16 @@
 import pytest
 
 from harness import BIN, INCONCLUSIVE, OK
-from workshop import LUA_HOST, Workshop, edited, world
+from workshop import LUA_HOST, Workshop, edited, mark_in, world
 
 known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
 PAINTED = ("/* paint */", "int paint = 3;")
 # `wind` makes the builds play differently, so only the failure shows that a world will do.
 STUCK, WIND = "wind += 1; stuck = n >= 280;", ("wind += 1", "wind += 2")
+
+LATENT = world("int armed = 0, harm = 0, wind = 0; /* paint */",
+               "wind += 1; if (n == 100) armed = 1; harm = armed && n == 280;")
 
 
 @pytest.fixture
@@ -24,9 +27,7 @@ def rebase(shop, mark, build, check, code=OK):
 
 
 def rebase_past_a_cause(shop, *edits, flags=()):
-    source = world("int armed = 0, harm = 0, wind = 0; /* paint */",
-                   "wind += 1; if (n == 100) armed = 1; harm = armed && n == 280;")
-    old, new = shop.build_all(source, edited(source, *PAINTED, *edits))
+    old, new = shop.build_all(LATENT, edited(LATENT, *PAINTED, *edits))
     return rebase(shop, shop.play(old, 300, lead=100), new,
                   [*shop.check("expect(w.harm == 0)"), *flags], code=None)
 
@@ -35,7 +36,36 @@ def test_a_build_that_mends_a_cause_from_before_the_window_is_refused(shop):
     assert rebase_past_a_cause(shop, "armed = 1", "armed = 0")[0] == INCONCLUSIVE
 
 
-def test_unless_the_user_asks_for_the_recorded_world(shop):
+def assert_mends(desk, mark, fixed, check):
+    """Nothing excludes luck in so small a game, but the fix is not said to fail."""
+    report = desk.json("prove", mark, "--build", fixed, *check, code=None)
+    assert report["patched"]["check"]["outcome"] == "passed"
+
+
+@pytest.mark.parametrize("edit", [(), ("paint = 3;", "paint[2]{3};", "+= 1", "+= 1, ++paint[1]")],
+                         ids=["same_world", "own_world"])
+def test_such_a_fix_passes_on_the_rebased_mark(shop, edit):
+    code, file = rebase_past_a_cause(shop, *edit)
+    assert code == OK
+    fixed = shop.build(edited(LATENT, *PAINTED, *edit, "armed = 1", "armed = 0"))
+    assert_mends(shop, file, fixed, shop.check("expect(w.harm == 0)"))
+
+
+def test_so_it_does_in_a_cluster(shop, cluster):
+    later = edited(LATENT, *PAINTED)
+    old, new, fixed = shop.build_all(LATENT, later, edited(later, "armed = 1", "armed = 0"))
+    moved = cluster.json("rebase", mark_in(cluster, old, 300, lead=100), "--build", new,
+                         *shop.check("expect(w.harm == 0)"))
+    assert_mends(cluster, moved["mark"], fixed, shop.check("expect(w.harm == 0)"))
+
+
+def test_a_graft_on_a_rebased_mark_is_confirmed_from_step_0(shop):
+    _, file = rebase_past_a_cause(shop)
+    patch = shop.build(edited(LATENT, *PAINTED, "n == 100", "n == 101"))
+    assert shop.json("rerun", file, "--build", patch, code=None)["verdict"] == "differs"
+
+
+def test_a_user_may_ask_for_the_recorded_world_all_the_same(shop):
     assert rebase_past_a_cause(shop, "armed = 1", "armed = 0", flags=["--from", 200])[0] == OK
 
 
