@@ -15,4 +15,5 @@ the recorded and own worlds differ there too, and no names are renumbered. Anyth
 
 The first try looked only at differing values. The comparer lists a script's numbers apart, as definitions, so a list that the `reload` hook had reset passed for tuning.
 
-**Cost.** Every rebase plays the session from step 0 if that is kept, and the window once more if the worlds differ.
+**Cost.** Every rebase plays the session from step 0 if that is kept, and the window once more. It is refused while a recorder that may have the start is silent, as a proof is.
+A small game's crash in step 50,000 took 3.0 s to rebase in place of 0.7 s, on a busy machine, and its new file, which now has the start, 1.4 MB in place of 0.5 MB.

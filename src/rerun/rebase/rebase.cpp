@@ -138,6 +138,21 @@ std::optional<Snapshot> attempt(const std::function<Snapshot()>& make, std::stri
   return std::nullopt;
 }
 
+// With --from, a start that cannot be read is done without.
+std::optional<Snapshot> own_world(const Occasion& occasion, std::string& clause) {
+  try {
+    return attempt([&] { return play_from_step_0(occasion); }, clause);
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kUnavailable && error.cause() != Cause::kDamaged) throw;
+    if (!occasion.trial.first_step_is_chosen) {
+      fail(error.cause(), "{}. With --from {} a rebase does without the session's start",
+           error.what(), occasion.trial.steps.first);
+    }
+    clause = printable(error.what()) + ".";
+    return std::nullopt;
+  }
+}
+
 void explain(Rebased& result, std::string_view way, const std::string& clause) {
   result.explanation += fmt::format("{}{}, {}", result.explanation.empty() ? "" : " ", way, clause);
 }
@@ -266,13 +281,23 @@ std::optional<Accepted> find_world(const Occasion& occasion,
   const Snapshot recorded = with_new_names(occasion.recorded, renames, *occasion.patched);
   const bool has_start = occasion.recording.reaches({Step(0), occasion.trial.steps.last});
   std::string why_no_own;
-  const std::optional<Snapshot> own =
-      has_start ? attempt([&] { return play_from_step_0(occasion); }, why_no_own) : std::nullopt;
+  const std::optional<Snapshot> own = has_start ? own_world(occasion, why_no_own) : std::nullopt;
   std::optional<Accepted> found;
   if (recorded.step != Step(0))
     found = try_conversion(recorded, own ? &*own : nullptr, renames, occasion, result);
   result.is_converted = found.has_value();
   if (found && own) return hold_against_own(*std::move(found), *own, recorded, occasion, result);
+  if (found && !has_start && occasion.recording.has_missed_steps() &&
+      !occasion.trial.first_step_is_chosen) {
+    result.evidence.reset();
+    result.is_converted = false;
+    result.explanation += " But a recorder that may have the session's start cannot be heard.";
+    result.advice = fmt::format(
+        "Try again when `tickrec status` shows it up, or give --from {} to go by the recorded "
+        "world.",
+        recorded.step);
+    return std::nullopt;
+  }
   if (!has_start || result.starts_spoilt) return found;
   if (own) {
     found = try_world([&] { return *own; }, kFromStep0, recorded, occasion, result);

@@ -1,7 +1,7 @@
 """Recorders evict by themselves, so old steps may be left on one. Its silence is not their loss."""
 import pytest
 
-from harness import COULD_NOT_RUN, OK, REFUSED, Cluster
+from harness import COULD_NOT_RUN, INCONCLUSIVE, OK, REFUSED, Cluster
 from late_marks import SMALL, evict_start, late_mark_in
 from workshop import Workshop, edited, world
 
@@ -55,6 +55,15 @@ def test_no_proof_rests_on_their_absence(shop, silenced):
     report = prove(shop, silenced, HALF_A_FIX)
     assert report["verdict"] == "inconclusive" and "cannot be heard" in str(report)
     assert prove(shop, silenced, FIX, "--from", report["first_step"])["verdict"] == "proved"
+
+
+def test_nor_does_a_rebase(shop, silenced, tmp_path):
+    cluster, mark, _ = silenced
+    rebase = ["rebase", mark, "-o", tmp_path / "new.tickrec",
+              "--build", shop.build(edited(GAME, "int early", "int paint = 0, early"))]
+    report = cluster.json(*rebase, code=INCONCLUSIVE)
+    assert "cannot be heard" in report["reason"]
+    cluster.tickrec(*rebase, "--from", report["first_step"])
 
 
 def test_a_silent_recorder_that_never_had_the_session_changes_nothing(make_cluster, shop):
