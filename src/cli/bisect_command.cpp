@@ -151,7 +151,7 @@ struct Bisect {
     };
     put_off_stop_signals();
     const rerun::Bisection result =
-        rerun::bisect({*recording, trial, renames}, {good, bad, build_commit, tell});
+        rerun::bisect({*recording, trial, renames}, {good, bad, build_commit, tell, job_count({})});
     Context::progress("");
     context.json() ? Context::print(json_of(result)) : fmt::print("{}", text_of(result));
     if (!result.is_put_back) return Exit::kCouldNotRun;

@@ -13,14 +13,15 @@ bool is_the_commits_fault(const Error& error) {
 }
 
 // One search, in which every commit plays the same steps.
-class Search {
+class CommitSearch {
  public:
-  Search(WindowPlays plays, const BisectOptions& options, WorkTree& tree)
+  CommitSearch(WindowPlays plays, const BisectOptions& options, WorkTree& tree)
       : plays_(std::move(plays)), options_(options), tree_(tree) {}
 
   Bisection run() && {
     if (try_ends() && narrow()) examine_last_bad();
     if (result_.first_bad && plays_.steps().first != Step(0)) confirm();
+    if (result_.first_bad) look_for_older_bug();
     return std::move(result_);
   }
 
@@ -125,7 +126,7 @@ class Search {
           "The steps before {} {}, so a commit that does its harm there cannot be seen.", first,
           plays_.is_first_step_chosen() ? "were not played" : "are not kept"));
     }
-    Search again(*std::move(whole), options_, tree_);
+    CommitSearch again(*std::move(whole), options_, tree_);
     again.is_confirmation_ = true;
     again.result_.symptom = result_.symptom;
     again.libraries_.emplace(bad_.commit.id, bad_.library);
@@ -147,6 +148,56 @@ class Search {
           "Plays from step 0 do not tell good commits from bad, so this rests on the recorded "
           "world of step {}.",
           first));
+    }
+  }
+
+  // The recorded inputs may reach an older bug only since the culprit tuned the game. Its parent
+  // then fails on other inputs, which the good end passes.
+  void look_for_older_bug() {
+    const Commit culprit = *result_.first_bad;
+    const std::string good_end = tree_.find(options_.good).id;
+    const std::optional<Step> failure = bad_.play.report.original.first_failure();
+    if (!failure || culprit.parents.size() != 1 || culprit.parents[0] == good_end ||
+        !good_.contains(culprit.parents[0]))
+      return;
+    const Built& parent = good_.at(culprit.parents[0]);
+    const std::optional<FailedPlay> play =
+        plays_.find_failing_variation(parent.library, *failure, options_.jobs);
+    if (!play || plays_.fails(good_.at(good_end).library, *play) != false) return;
+
+    std::vector<std::string> passing{good_end}, suspects;
+    for (std::string failing = parent.commit.id;;) {
+      suspects = tree_.between(passing, failing);
+      const auto next =
+          std::ranges::find_if(suspects, [&](const std::string& id) { return id != failing; });
+      const std::optional<bool> fails =
+          next != suspects.end() ? fails_variation(*next, *play) : std::nullopt;
+      if (!fails) break;
+      if (*fails) {
+        failing = *next;
+      } else {
+        passing.push_back(*next);
+      }
+    }
+    result_.first_bad.reset();
+    result_.caveats.clear();
+    result_.reason = fmt::format(
+        "On the recorded inputs, {} is the first to show the bug. But on others its parent {}, and "
+        "the good commit does not. It is one of these:",
+        culprit.short_id(), play->ending.how);
+    for (const std::string& id : suspects) result_.suspects.push_back(tree_.find(id));
+    result_.suspects.push_back(culprit);
+  }
+
+  std::optional<bool> fails_variation(const std::string& id, const FailedPlay& play) {
+    if (good_.contains(id)) return plays_.fails(good_.at(id).library, play);
+    const Commit commit = tree_.find(id);
+    tree_.check_out(commit);
+    try {
+      return plays_.fails(options_.build(commit), play);
+    } catch (const Error& error) {
+      if (!is_the_commits_fault(error)) throw;
+      return std::nullopt;
     }
   }
 
@@ -261,7 +312,7 @@ class Search {
 
 Bisection bisect(const WindowPlays& plays, const BisectOptions& options) {
   WorkTree tree;
-  Bisection result = Search(plays, options, tree).run();
+  Bisection result = CommitSearch(plays, options, tree).run();
   result.is_put_back = tree.put_back();
   return result;
 }

@@ -21,6 +21,7 @@ struct BisectOptions {
   // has none.
   std::function<Bytes(const Commit&)> build;
   std::function<void(const TriedCommit&)> on_tried;
+  unsigned jobs = 1;  // How many variations of the inputs may play at once.
 };
 
 // Its texts are whole sentences, safe for a terminal.
@@ -37,7 +38,7 @@ struct Bisection {
 
 // Tries both ends, and then halves what lies between them, in the current folder's work tree.
 // The recorded world is the recorded build's work, and may frame a commit. So the commit is named
-// only if plays from step 0 point to no other.
+// only if plays from step 0 point to no other, and nor do those of other inputs.
 // Throws for trouble that is not one commit's.
 Bisection bisect(const WindowPlays& plays, const BisectOptions& options);
 

@@ -71,6 +71,51 @@ std::vector<std::string> WindowPlays::other_set_up(const WindowPlay& play) const
   });
 }
 
+void WindowPlays::with_run(const Bytes& library,
+                           const std::function<void(const Trial&, const PatchRun&)>& play) const {
+  if (!renames_in(library).empty()) return;
+  Trial trial = trial_of(library);
+  trial.first_step_is_chosen = true;  // An older failure before these steps is another matter.
+  try {
+    despite_interruptions([&] {
+      StageTimes unused;
+      const PatchRun run = run_patch(recording_, trial, unused);
+      if (run.start && !run.report.is_void() && !run.report.cut_short) play(trial, run);
+      return 0;
+    });
+  } catch (const Stopped&) {
+    return;
+  } catch (const Unrecorded&) {
+    return;
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kRefused && error.cause() != Cause::kInvalid) throw;
+  }
+}
+
+std::optional<FailedPlay> WindowPlays::find_failing_variation(const Bytes& library, Step failure,
+                                                              unsigned jobs) const {
+  std::optional<FailedPlay> found;
+  with_run(library, [&](Trial trial, const PatchRun& run) {
+    if (run.report.subject().first_failure()) return;
+    trial.jobs = jobs;
+    found = play_in_other_ways(recording_, trial, run, failure, Search::kForFailures, {}).failure;
+    const auto kind =
+        run.report.original.stop ? Ending::Kind::kStopped : Ending::Kind::kFailedCheck;
+    if (found && (found->ending.kind != kind || found->play.records.empty() || found->play.seed))
+      found.reset();
+  });
+  return found;
+}
+
+std::optional<bool> WindowPlays::fails(const Bytes& library, const FailedPlay& variation) const {
+  std::optional<bool> result;
+  with_run(library, [&](const Trial& trial, const PatchRun& run) {
+    if (run.report.steps.first <= variation.first && !run.report.subject().first_failure())
+      result = fails_again(recording_, trial, run, variation);
+  });
+  return result;
+}
+
 std::optional<WindowPlays> WindowPlays::from_step_0() const {
   Trial trial = trial_;
   trial.steps.first = Step(0);

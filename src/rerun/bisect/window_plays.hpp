@@ -1,6 +1,6 @@
 #pragma once
 
-#include "rerun/trial/patch_method.hpp"
+#include "rerun/trial/alternate_runs.hpp"
 
 namespace tickrec::rerun {
 
@@ -31,6 +31,13 @@ class WindowPlays {
   // otherwise.
   std::vector<std::string> other_set_up(const WindowPlay& play) const;
 
+  // For a build that passes the recorded inputs: a variation of them, as a proof makes, in which it
+  // fails as the original does in `failure`. Nothing if none is found, or they cannot be played.
+  std::optional<FailedPlay> find_failing_variation(const Bytes& library, Step failure,
+                                                   unsigned jobs) const;
+  // Nothing if it cannot be played.
+  std::optional<bool> fails(const Bytes& library, const FailedPlay& variation) const;
+
   // The same from step 0, where each build makes its own world. Nothing if that step is not kept.
   std::optional<WindowPlays> from_step_0() const;
 
@@ -39,6 +46,9 @@ class WindowPlays {
 
  private:
   Trial trial_of(const Bytes& library) const;
+  // Gives `play` a run of the build, unless it needs a converted world or a rename.
+  void with_run(const Bytes& library,
+                const std::function<void(const Trial&, const PatchRun&)>& play) const;
   std::vector<std::string> renames_in(const Bytes& library) const;
   std::optional<WindowPlay> play_converted(const Trial& trial) const;
   Report play_from(PatchedStart start, const Occasion& occasion) const;

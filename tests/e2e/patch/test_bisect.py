@@ -157,12 +157,32 @@ def test_a_change_before_the_window_is_not_put_down_to_a_later_one(tmp_path: Pat
     assert [one["subject"] for one in report["suspects"]] == ["c1", "c3"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_a_commit_that_only_tunes_an_older_bug_into_play_is_not_named(tmp_path: Path) -> None:
     project = Project(tmp_path, ("return 6;", "return hits == 6 ? 1 : 6;"),
                       ("++hits", "hits += 2")).record()
     done = run(*project.command(), *project.check, env=project.env, cwd=project.folder, code=None)
     assert " c2 (Zoë)" not in done.stdout
+
+
+def test_the_older_commit_is_listed_with_it(tmp_path: Path) -> None:
+    project = Project(tmp_path, (), ("return 6;", "return hits == 6 ? 1 : 6;"), (), FIELD, (),
+                      ("++hits", "hits += 2"), ()).record()
+    report = project.bisect(*project.check, code=INCONCLUSIVE)
+    assert [one["subject"] for one in report["suspects"]] == ["c2", "c6"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_nor_is_it_named_if_no_other_play_reaches_that_bug(tmp_path: Path) -> None:
+    project = Project(tmp_path, ("return 6;", "return hits == 3000000 ? 1 : 6;"),
+                      ("++hits", "hits += 1000000")).record()
+    done = run(*project.command(), *project.check, env=project.env, cwd=project.folder, code=None)
+    assert " c2 (Zoë)" not in done.stdout
+
+
+def test_a_bug_that_comes_after_such_a_tuning_is_named(tmp_path: Path) -> None:
+    project = Project(tmp_path, ("++hits", "hits += 2"),
+                      ("return 6;", "return hits == 6 ? 1 : 6;")).record()
+    assert answer(project.bisect(*project.check))[0] == "c2"
 
 
 def test_an_older_bug_before_the_window_casts_no_doubt(tmp_path: Path) -> None:
