@@ -1,7 +1,7 @@
 """Recorders evict by themselves, so old steps may be left on one. Its silence is not their loss."""
 import pytest
 
-from harness import COULD_NOT_RUN, INCONCLUSIVE, OK, REFUSED, Cluster
+from harness import COULD_NOT_RUN, INCONCLUSIVE, OK, REFUSED, Cluster, wait_until
 from late_marks import SMALL, evict_start, late_mark_in
 from workshop import Workshop, edited, world
 
@@ -57,8 +57,15 @@ def test_no_proof_rests_on_their_absence(shop, silenced):
     assert prove(shop, silenced, FIX, "--from", report["first_step"])["verdict"] == "proved"
 
 
-def test_nor_does_a_rebase(shop, silenced, tmp_path):
-    cluster, mark, _ = silenced
+def test_nor_does_a_rebase(make_cluster, shop, tmp_path):
+    """It needs the ledger too, which five recorders keep with one down."""
+    cluster = make_cluster(recorders=5, gateways=1, **SMALL)
+    cluster.wait_for_ledger()
+    mark, session = late_mark_in(cluster, shop.build(GAME))
+    holders = str(cluster.json("show", mark)["holds"])
+    evict_start(cluster, session, next(one for one in cluster.recorders if one.listen in holders))
+    wait_until(lambda: "ledger did not" not in cluster.tickrec("show", mark, code=None).stderr,
+               "the ledger answers without it")
     rebase = ["rebase", mark, "-o", tmp_path / "new.tickrec",
               "--build", shop.build(edited(GAME, "int early", "int paint = 0, early"))]
     report = cluster.json(*rebase, code=INCONCLUSIVE)
