@@ -7,8 +7,10 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <string_view>
 
 #include "game/runtime/shared_pages.hpp"
+#include "game/runtime/static_draws.hpp"
 
 // Its name tells a comparison that it is no state of the game's: a longer log is no difference.
 extern "C" {
@@ -77,6 +79,17 @@ int64_t open_on_disk(OpenFile& file, unsigned permissions) {
               : S_ISFIFO(status.mode) ? Kind::kPipe
                                       : Kind::kDevice;
   return 0;
+}
+
+int64_t read_random(OpenFile& file, void* to, uint64_t size) {
+  const StaticsDraw statics(StaticsDraw::kFromDevice);
+  auto count = static_cast<int64_t>(size);
+  if (!statics.recall(to, size)) {
+    count = ask_about(Request::kReadDevice, file, file.offset, to, size);
+    if (count > 0) statics.keep(to, count);
+  }
+  if (count > 0) move_to(file, file.offset + count);
+  return count;
 }
 
 int64_t read_asset(const OpenFile& file, void* to, uint64_t size) {
@@ -178,6 +191,8 @@ int64_t read_some(OpenFile& file, void* to, uint64_t size, Extent extent) {
   if (file.kind == Kind::kFolder) return -EISDIR;
   if (size == 0) return 0;
   if (file.is_at_end) seek_file(file, 0, SEEK_CUR);
+  if (file.kind == Kind::kDevice && std::string_view(file.path).ends_with("random"))
+    return read_random(file, to, size);
   const Request request = file.has_no_offsets()     ? Request::kReadDevice
                           : extent == Extent::kLine ? Request::kReadLine
                                                     : Request::kRead;

@@ -9,7 +9,7 @@ namespace {
 
 struct Initialiser {
   const uint8_t* guard;
-  std::array<uint32_t, 2> draws;  // The next of each kind.
+  std::array<uint32_t, 3> draws;  // The next of each kind.
 };
 std::array<Initialiser, 32> nested;  // The draws of any deeper ones count for the last.
 size_t depth = 0;
@@ -24,7 +24,8 @@ void forget_finished() {
 void note_static(const void* guard) {
   if (!owns_its_memory() || !is_in_call()) return;
   forget_finished();
-  if (depth < nested.size()) nested[depth++] = {static_cast<const uint8_t*>(guard), {0, 1U << 31}};
+  if (depth < nested.size())
+    nested[depth++] = {static_cast<const uint8_t*>(guard), {0, 1U << 31, 1U << 30}};
 }
 
 size_t running_static() {

@@ -15,8 +15,8 @@ size_t running_static();
 // One draw. Outside such an initialiser it does nothing.
 class StaticsDraw {
  public:
-  // Each is counted apart, since 0.2.0 kept no times.
-  enum Kind : uint8_t { kRandom, kTime };
+  // Each is counted apart, since 0.2.0 kept only the first kind.
+  enum Kind : uint8_t { kRandom, kTime, kFromDevice };
 
   explicit StaticsDraw(Kind kind = kRandom);
   // Whether the room had drawn it before this step. It is then filled in.

@@ -100,8 +100,9 @@ def test_an_engine_that_read_a_file_can_be_taken_over_and_served(shop, tmp_path,
 
 
 @pytest.mark.parametrize("draw", [
-    "rand()", "arc4random()", "std::chrono::steady_clock::now().time_since_epoch().count()"],
-    ids=["rand", "arc4random", "clock"])
+    "rand()", "arc4random()", "std::chrono::steady_clock::now().time_since_epoch().count()",
+    "+".join(f'(byte_at("/dev/urandom") << {shift})' for shift in (0, 8, 16, 22))],
+    ids=["rand", "arc4random", "clock", "device"])
 def test_a_take_over_keeps_the_random_numbers_and_times_of_statics(shop, draw):
     game = build(shop, engine("", f"""static const int salt = {draw};
         if (drops.empty()) drops = {{salt}};
@@ -266,3 +267,10 @@ def test_a_patch_whose_constructor_sets_a_variable_is_not_passed(shop):
     patch = build(shop, edited(source, "done = 0", 'done = setenv("HARD", "1", 0)'))
     report = shop.json("rerun", play(shop, source), "--build", patch, code=None)
     assert report["verdict"] in ("differs", "inconclusive")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_thread_local_static_keeps_its_random_number(shop):
+    step = "static thread_local const int salt = rand(); drops = {salt};"
+    game = build(shop, engine("", step, FILES))
+    shop.tickrec("rerun", shop.play_without_start(game, 2200, lead=50))
