@@ -7,6 +7,6 @@ Kind: hang. State: open.
 
 **Cause.** A loop that calls functions goes to the background, and looks like long work.
 
-**Fix.** None was tried in this round.
+**Fix.** None was built. A worker with a queue that never empties, and a thread that spins until it is wanted, run for ever in just that way. To end the room would stop such servers, and to mark it would keep a false hang from each of their sessions.
 
 **Test.** Expected to fail, in `tests/e2e/servers/test_open_server_issues.py`: `test_an_endless_loop_on_another_thread_makes_a_hangs_mark`.

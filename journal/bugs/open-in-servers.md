@@ -5,8 +5,10 @@ Kind: wrong answers. State: partly fixed.
 
 1. **`%zmm16` to `%zmm31` and the masks are lost when a thread is interrupted.** GCC is now told not to use those vector registers in a server, which costs AVX-512 code half of them. Clang has no such option, and masks are needed.
    To keep them would put glibc's leftovers into the world, since its string functions use them and never clear them.
+   Only a spin loop is hit, since no call keeps those registers. Its stub could clear those that are dead there, and have the hook keep the rest. That changes the stub, the hook's frame and the comparison of stacks.
+   It was not built: no processor with AVX-512 was at hand to run it, and a wrong guess at what is dead would spoil servers that work today.
 2. **Another file of a module's name was taken for it.** [That is fixed](module-known-by-its-name.md).
-3. **The thread that ends steps hangs if it polls through a call and counts its tries.** It cannot be told from a long frame. To let others run after so many calls would make a harmless patch move that switch, and so differ. To let time pass would hide real hangs. Neither was built.
+3. **The thread that ends steps hung if it polled through a call and counted its tries.** [That is partly fixed](counted-poll-hangs.md).
 4. **CMake's interprocedural optimisation found no archiver.** It takes `tickrec-` for a toolchain's prefix. That is fixed: `tickrec-gcc-ar` and its three kin are installed beside `tickrec-cc`, and run the real tools.
 
-**Test.** In `tests/e2e/servers`: `test_and_more_of_them_than_avx2_has_registers_for` is expected to fail with Clang, and so is `test_the_thread_that_ends_steps_may_count_its_polls`. The last has `test_cmake_may_optimise_across_a_static_library`.
+**Test.** In `tests/e2e/servers`: `test_and_more_of_them_than_avx2_has_registers_for` is expected to fail with Clang, and is skipped on a processor with no AVX-512. The last has `test_cmake_may_optimise_across_a_static_library`.

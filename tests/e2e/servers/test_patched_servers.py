@@ -64,11 +64,12 @@ def test_a_patch_to_the_decoder_is_not_called_identical(desk):
 
 
 def test_nor_is_one_that_takes_its_inputs_a_frame_sooner(desk):
-    put = "  tickrec_put_input(1, &move, sizeof move);\n"
-    late = edited(SERVER, put, "  const int decoded = move;\n",
-                  "  if (is_doomed)", "  move = decoded;\n" + put + "  if (is_doomed)")
+    put = "  if (frames % 5 == 0) tickrec_put_input(1, &frames, sizeof frames);\n"
+    late = edited(SERVER, "  tickrec_put_input(1, &move, sizeof move);\n", "/* first */",
+                  "  if (is_doomed)", put + "  if (is_doomed)")
     file = desk.record(build(desk, late)).file
-    report = desk.json("rerun", file, "--build", build(desk, SERVER), code=INCONCLUSIVE)
+    sooner = build(desk, edited(late, put, "", "/* first */", put))
+    report = desk.json("rerun", file, "--build", sooner, code=INCONCLUSIVE)
     assert report["doubt"] == "decoder"
     harmless = build(desk, edited(late, "return byte", "return byte % 201"))
     desk.tickrec("rerun", file, "--build", harmless)
