@@ -54,13 +54,14 @@ struct Chosen {
   std::set<MarkId> marks;  // By id: neighbours in time share a world, which jobs would fetch twice.
   std::set<MarkId> in_bin;  // Those of them that only an undo would let it copy.
   bool is_confirmed = true;
-  bool may_lack_marks = false;  // That only silent recorders know of.
+  bool may_lack_marks = false;        // That only silent recorders know of.
+  protocol::SearchMarks::Reply live;  // Whatever the filter.
 };
 
 // A filter chooses which marks enter the backup. Those that are in it are kept up to date anyway.
 Chosen choose(Context& context, const MarkChoice& choice, const BackupFolder& folder) {
   Chosen chosen;
-  const protocol::SearchMarks::Reply found = search_marks(context, choice.filter());
+  protocol::SearchMarks::Reply found = search_marks(context, choice.filter());
   warn_of_silence(found.silent_recorders());
   chosen.is_confirmed = found.as_of().confirmed();
   chosen.may_lack_marks = found.silent_recorders() > 0 &&
@@ -72,8 +73,9 @@ Chosen choose(Context& context, const MarkChoice& choice, const BackupFolder& fo
         !exists(folder.file_of(mark, Shelf::kReleased)))
       chosen.in_bin.insert(mark);
   }
+  chosen.live = choice.empty() ? std::move(found) : search_marks(context, {});
   if (choice.empty()) return chosen;
-  const protocol::SearchMarks::Reply live = search_marks(context, {});
+  const protocol::SearchMarks::Reply& live = chosen.live;
   chosen.is_confirmed = chosen.is_confirmed && live.as_of().confirmed();
   for (const protocol::MarkSummary& summary : live.marks()) {
     const MarkId mark(summary.mark().id());
@@ -104,7 +106,7 @@ struct Backup {
     context.ask(protocol::GetVersion());  // No folder is made for a cluster that is not there.
     BackupFolder folder(path, BackupFolder::Use::kWrite);
     const uint64_t damaged = folder.objects().check();
-    const auto [chosen, in_bin, is_list_confirmed, may_lack_marks] =
+    const auto [chosen, in_bin, is_list_confirmed, may_lack_marks, live] =
         choose(context, choice, folder);
     for (const MarkId& mark : in_bin)
       jobs.problems[mark] = "it is released, and can be copied only after 'tickrec release --undo'";
@@ -134,6 +136,7 @@ struct Backup {
     find_incomplete_marks(folder, Shelf::kMarks, jobs);
     if (prunes && is_confirmed && jobs.problems.empty()) pruned += prune(folder, jobs);
     find_incomplete_marks(folder, Shelf::kReleased, jobs);
+    back_up_layout(cluster_of(context), folder, live.marks());
 
     const size_t total = folder.marks().size();
     std::string sentences = fmt::format(
@@ -203,7 +206,8 @@ struct Recover {
       fail(error.cause(), "no mark was recovered, since the backup's revocations were not: {}",
            error.what());
     }
-    const rerun::RestoreCounts counts = restore(marks, folder, jobs);
+    const rerun::RestoreCounts counts =
+        restore(marks, folder, layout_to_restore(cluster_of(context), folder), jobs);
     Context::progress("");
     Json lost = Json::array();
     for (const auto& [mark, steps] : counts.lost_windows) {

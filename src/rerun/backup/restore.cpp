@@ -22,7 +22,7 @@ struct MarkProgress {
   bool is_released = false;
   bool has_changed = false;
   bool has_window = false;                      // In the cluster.
-  std::vector<protocol::RecorderInfo> holders;  // Of its window.
+  std::vector<protocol::RecorderInfo> holders;  // Of its window. At first, those of the layout.
   std::vector<size_t> holds_left;               // Their places in its file.
   std::vector<StepRange> lost_windows;
 };
@@ -130,8 +130,8 @@ class Restorer {
     if (state_.is_released) return;
     const auto& holders = described.summary().holders();
     const format::SessionInfo& session = copy_.holds.at(0).session();
-    state_.holders.assign(holders.begin(), holders.end());
-    if (holders.empty()) state_.holders = neighbours.of(session);
+    if (!holders.empty()) state_.holders.assign(holders.begin(), holders.end());
+    if (state_.holders.empty()) state_.holders = neighbours.of(session);
     const std::vector<Hold> there = holds_in(cluster_, described, copies_);
     state_.has_window = std::ranges::any_of(there, format::is_window, &Hold::purpose);
     for (size_t place = 0; place < copy_.holds.size(); ++place) {
@@ -250,9 +250,14 @@ class Restorer {
 }  // namespace
 
 // Every window goes first, so that no mark's lead-up takes the room of another's window.
-RestoreCounts restore(const std::vector<MarkId>& marks, BackupFolder& folder, MarkJobs& jobs) {
+RestoreCounts restore(const std::vector<MarkId>& marks, BackupFolder& folder, const Layout& layout,
+                      MarkJobs& jobs) {
   std::map<MarkId, MarkProgress> states;
-  for (const MarkId& mark : marks) states[mark];
+  for (const MarkId& mark : marks) {
+    MarkProgress& state = states[mark];
+    if (const auto places = layout.find(mark); places != layout.end())
+      state.holders = places->second;
+  }
   SessionHolders neighbours;
   for (const std::vector<MarkId>& turn : in_turns(marks, folder)) {
     jobs.run(turn, [&](const Cluster& cluster, const MarkId& mark) {

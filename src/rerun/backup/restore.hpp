@@ -1,6 +1,7 @@
 #pragma once
 
 #include "rerun/backup/backup_folder.hpp"
+#include "rerun/backup/layout.hpp"
 #include "rerun/backup/mark_jobs.hpp"
 
 namespace tickrec::rerun {
@@ -16,6 +17,7 @@ struct RestoreCounts {
 
 // Gives the cluster what it lacks of these marks, under their own ids. It undoes no person's
 // change, so it can be run again after it was cut short.
-RestoreCounts restore(const std::vector<MarkId>& marks, BackupFolder& folder, MarkJobs& jobs);
+RestoreCounts restore(const std::vector<MarkId>& marks, BackupFolder& folder, const Layout& layout,
+                      MarkJobs& jobs);
 
 }  // namespace tickrec::rerun

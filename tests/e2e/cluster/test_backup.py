@@ -409,6 +409,24 @@ def test_a_released_mark_that_a_filter_chooses_is_named(make_small, folder):
     assert (folder / f"marks/{live}.tickrec").exists()
 
 
+def test_marks_are_laid_out_as_they_were_in_a_cluster_of_the_same_size(make_cluster, folder):
+    def layout(cluster):
+        wait_for_copies(cluster, *marks)
+        return [{each["machine"] for each in cluster.json("show", mark)["holders"]}
+                for mark in marks]
+
+    old, new = (make_cluster(recorders=7, gateways=1) for _ in range(2))
+    marks = [record(old, 100, seed=seed)[0] for seed in range(6)]
+    before = layout(old)
+    back_up(old, folder)
+    back_up(new, folder)  # A nightly one may come first.
+    recover(new, folder)
+    # A recorder that is slow is passed over, as for any mark.
+    assert sum(len(one & other) for one, other in zip(layout(new), before)) >= 15
+    (folder / "layout.json").write_text("[")
+    assert counts(recover(make_cluster(recorders=3, gateways=1), folder)) == {"restored": 6}
+
+
 def test_an_edit_of_one_field_makes_no_other_newer(make_small, tmp_path):
     first, second, third = make_small(), make_small(), make_small()
     mark, = record(first, 100)

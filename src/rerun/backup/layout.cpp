@@ -1,0 +1,98 @@
+#include "rerun/backup/layout.hpp"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/files.hpp"
+#include "base/json.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using protocol::RecorderStatus;
+
+struct Stored {
+  size_t recorders = 0;
+  std::map<std::string, std::vector<size_t>> marks;  // Places among those, by the mark's id in hex.
+  bool operator==(const Stored&) const = default;
+};
+
+std::filesystem::path file_in(const BackupFolder& folder) { return folder.path() / "layout.json"; }
+
+// Empty if it is absent or damaged.
+Stored read(const BackupFolder& folder) try {
+  const Json json = Json::parse(read_file(file_in(folder)));
+  return {json.at("recorders"), json.at("marks")};
+} catch (const std::exception&) {
+  return {};
+}
+
+// In an order that pairs like with like in two clusters of one shape.
+std::vector<RecorderStatus> members_in(const protocol::GetStatus::Reply& status) {
+  std::vector<RecorderStatus> members;
+  std::ranges::copy_if(
+      status.recorders(), std::back_inserter(members),
+      [](const RecorderStatus& each) { return !each.fenced() && !each.draining(); });
+  std::ranges::sort(members, {}, [](const RecorderStatus& each) {
+    return std::tuple(each.recorder().zone(), each.recorder().machine(), each.recorder().address());
+  });
+  // A disk that has been replaced is listed beside its successor.
+  std::set<os::Address> answering;
+  for (const RecorderStatus& each : members) {
+    if (each.up()) answering.insert(each.recorder().address());
+  }
+  std::erase_if(members, [&](const RecorderStatus& each) {
+    return !each.up() && answering.contains(each.recorder().address());
+  });
+  return members;
+}
+
+}  // namespace
+
+void back_up_layout(const Cluster& cluster, const BackupFolder& folder,
+                    const google::protobuf::RepeatedPtrField<protocol::MarkSummary>& marks) try {
+  const auto status = cluster.real.run(cluster.gateways.call(protocol::GetStatus()));
+  std::map<os::Address, size_t> places;
+  for (const RecorderStatus& each : members_in(status))
+    places.emplace(each.recorder().address(), places.size());
+  const Stored before = read(folder);
+  Stored now = before.recorders == places.size() ? before : Stored{places.size()};
+  for (const protocol::MarkSummary& mark : marks) {
+    std::vector<size_t> holders;
+    for (const protocol::RecorderInfo& holder : mark.holders()) {
+      const auto place = places.find(holder.address());
+      if (place != places.end() && holders.size() < status.copies())
+        holders.push_back(place->second);
+    }
+    std::ranges::sort(holders);
+    if (holders.size() == status.copies()) now.marks[to_hex(mark.mark().id())] = holders;
+  }
+  std::set<std::string> kept;
+  for (const MarkId& mark : folder.marks()) kept.insert(mark.hex());
+  std::erase_if(now.marks, [&](const auto& entry) { return !kept.contains(entry.first); });
+  if (now.marks.empty() || now == before) return;
+  write_file(file_in(folder), Json{{"recorders", now.recorders}, {"marks", now.marks}}.dump(),
+             0600);
+} catch (const Error& error) {
+  if (error.cause() != Cause::kDiskFull && error.cause() != Cause::kUnavailable) throw;
+}
+
+Layout layout_to_restore(const Cluster& cluster, const BackupFolder& folder) {
+  Layout layout;
+  const Stored stored = read(folder);
+  if (stored.marks.empty()) return layout;
+  const auto members = members_in(cluster.real.run(cluster.gateways.call(protocol::GetStatus())));
+  if (members.size() != stored.recorders || !std::ranges::all_of(members, &RecorderStatus::up))
+    return layout;
+  for (const MarkId& mark : folder.marks()) {
+    const auto places = stored.marks.find(mark.hex());
+    if (places == stored.marks.end()) continue;
+    for (const size_t place : places->second) {
+      if (place < members.size()) layout[mark].push_back(members[place].recorder());
+    }
+  }
+  return layout;
+}
+
+}  // namespace tickrec::rerun
