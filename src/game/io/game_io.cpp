@@ -4,6 +4,7 @@
 
 #include "game/io/call_table.hpp"
 #include "game/io/live_io.hpp"
+#include "game/io/server_calls.hpp"
 #include "game/io/simulated_io.hpp"
 
 namespace tickrec::game {
@@ -54,6 +55,7 @@ std::string GameIo::take_over_from(const std::vector<std::string>& folders,
     if (reading.kind == ReadingKind::kStartFolder && reading.number == kKeptFoldersApart)
       shares_stand_in = false;
     machine.take_over_identity(reading);
+    inherit_waiting_inputs(sources_->state, reading);
   }
   if (shares_stand_in) machine.former_folders().share_stand_in();
   return own_folder;

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "base/log.hpp"
 #include "game/io/machine_names.hpp"
 
 namespace tickrec::game {
@@ -15,6 +16,8 @@ using Result = MachineFiles::Result;
 constexpr auto kPatience = 500us;
 // A server that never takes them loses the oldest.
 constexpr size_t kMostUntakenInputs = 1 << 16;
+constexpr size_t kMostWaitingBytesLogged = 64 << 10;
+constexpr const char* kWaitingSubject = "its waiting inputs";
 constexpr const char* kSyncsSubject = "its syncs";
 
 SocketOwner& socket_owner() {
@@ -44,7 +47,28 @@ std::optional<Result> work_outside(IoSource& io, const IoCall& call, const auto&
   return outside.finish(call.number, kPatience);
 }
 
+// They are outside the world. The version counts those that had no room.
+void log_waiting_inputs(IoSource& io) {
+  Bytes packed;
+  size_t left = io.state.decoded_inputs.size();
+  for (const Bytes& input : io.state.decoded_inputs) {
+    if (packed.size() > kMostWaitingBytesLogged) break;
+    ByteWriter(packed).sized(input);
+    --left;
+  }
+  if (!packed.empty()) io.log({ReadingKind::kFact, kWaitingSubject, kStateFact, left, 0, packed});
+}
+
 }  // namespace
+
+void inherit_waiting_inputs(IoState& state, const Reading& reading) {
+  if (reading.kind != ReadingKind::kFact || reading.path != kWaitingSubject) return;
+  for (ByteReader packed(reading.answer); !packed.done();)
+    state.decoded_inputs.emplace_back(packed.sized());
+  if (reading.version > 0)
+    log::warning("the recorded server had more inputs waiting than are kept", "lost",
+                 reading.version);
+}
 
 void set_socket_owner(SocketOwner owner) { socket_owner() = std::move(owner); }
 void set_module_judge(ModuleJudge judge) { module_judge() = std::move(judge); }
@@ -129,6 +153,7 @@ int64_t take_input(IoSource& io, const IoCall& call) {
   const IoQuestion now =
       question_for(Fact::kInput, kInputsSubject,
                    is_after_step ? UINT64_MAX : state.progress.server_calls[kInputsSubject]++);
+  if (io.is_live() && is_after_step) log_waiting_inputs(io);
   if (io.is_live() && !is_after_step && !state.decoded_inputs.empty()) {
     keep(io, now, 0, state.decoded_inputs.front());
     state.decoded_inputs.pop_front();

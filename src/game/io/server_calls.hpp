@@ -8,6 +8,10 @@ namespace tickrec::game {
 // What Fact::kInput is filed under. Its version counts the step's earlier tries to take one.
 constexpr const char* kInputsSubject = "its inputs";
 
+// For a room that takes a world over, from a reading of that world's step: the inputs that had been
+// put and not yet taken.
+void inherit_waiting_inputs(IoState& state, const Reading& reading);
+
 // Does a server_wire::SocketRequest to a real socket, and gives that socket's own address.
 using SocketOwner = std::function<MachineFiles::Result(BytesView request)>;
 // For the process's one game. With none, as under the doctor, every request seems to work.

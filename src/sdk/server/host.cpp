@@ -128,6 +128,12 @@ void Host::replay() {
     await_next_step();
     watchers.admit();
   }
+  watchers.close();
+  if (watchers.is_any_behind()) log::info("waiting for clients to take the server's last bytes");
+  while (watchers.is_any_behind() && !is_stopped()) {
+    std::this_thread::sleep_for(1ms);
+    watchers.admit();
+  }
 }
 
 void Host::await_next_step() {

@@ -16,6 +16,9 @@ class Watchers {
   // Takes in those who have come, and gives whether there are any.
   bool admit();
   void send(uint32_t client, BytesView packet);
+  // Closes the ports. admit() then goes on sending, for as long as any watcher is behind.
+  void close() { network_.close_all(); }
+  bool is_any_behind() const { return network_.has_sockets(); }
 
  private:
   Network network_;

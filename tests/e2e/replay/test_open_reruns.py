@@ -4,6 +4,7 @@ import os
 import pytest
 
 from habits import game
+from harness import BIN
 from test_restored_process import INCLUDES, OWN_MEMORY
 from workshop import Workshop, engine, world
 
@@ -59,6 +60,21 @@ def test_an_engines_stream_that_appends_keeps_its_own_position(shop):
                        options=["--tickrec-own-memory"])
     shop.play(built, 10)
     assert not (shop.folder / "wrong").exists()
+
+
+def test_a_take_over_repeats_an_engines_chdir(shop, monkeypatch):
+    (shop.folder / "data").mkdir()
+    (shop.folder / "data/rules").touch()
+    built = shop.build(engine("", """
+        if (n == 1) chdir("data");
+        if (n == 15) puts(access("rules", R_OK) == 0 ? "found" : "missed");""",
+                              "#include <unistd.h>\n#include <cstdio>"),
+                       options=["--tickrec-own-memory"])
+    file = shop.play(built, 10)
+    monkeypatch.chdir(shop.new_folder())
+    done = shop.tickrec("rerun", file, "--take-over", "--trust", "--", BIN / "duel-server", built,
+                        "", shop.new_folder(), 20)
+    assert "missed" not in done.stdout
 
 
 def test_the_doctor_keeps_a_game_from_writing_files(shop):

@@ -14,6 +14,7 @@ HEAD = """
     #include <poll.h>
     #include <stdio.h>
     #include <stdlib.h>
+    #include <tickrec/server.h>
     #include <unistd.h>
     #include <thread>
     char bytes[60000];
@@ -158,7 +159,7 @@ def bound_socket():
     return bound
 
 
-FRAMES = 'for (int frame = 0;; printf("frame %d\\n", ++frame), usleep(33000))'
+FRAMES = 'for (int frame = 0;; printf("frame %d\\n", ++frame), tickrec_end_step())'
 
 
 def test_a_take_over_connects_each_clients_socket_again(servers):
@@ -211,3 +212,53 @@ def test_a_take_over_goes_on_sending_to_the_servers_service(servers, own):
         last = take_over_after("answered", servers, live)
         while int.from_bytes(service.recv(9), "little") < last + 5:
             continue
+
+
+def test_a_take_over_has_the_inputs_that_were_waiting(servers):
+    live = servers.start_recording(build(servers, """
+        int main() {
+          setvbuf(stdout, nullptr, _IOLBF, 0);
+          """ + FRAMES + """ {
+            if (frame == 3) tickrec_put_input(1, "ab", 2), tickrec_put_input(2, "c", 1);
+            if (frame == 3) puts("put 3");
+            uint32_t player;
+            for (size_t count; frame == 9 && (count = tickrec_take_input(&player, bytes, 9));)
+              printf("took %d %.*s\\n", player, int(count), bytes);
+          }
+        }"""))
+    take_over_after("put", servers, live)
+    taken = servers.started[-1]
+    assert "took 1 ab\ntook 2 c\n" in taken.output.read_text()
+    taken.stop()
+    assert servers.json("rerun", session_in(taken.folder))["verdict"] == "identical"
+
+
+def test_a_watcher_that_is_behind_gets_all_that_was_served(servers):
+    live = servers.start_recording(build(servers, """
+        int main(int, char** words) {
+          here.sin_port = htons(atoi(words[1]));
+          const int door = socket(AF_INET, SOCK_STREAM, 0), yes = 1;
+          setsockopt(door, SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
+          bind(door, address, size), listen(door, 1), setvbuf(stdout, nullptr, _IOLBF, 0);
+          puts("port 1");
+          const int client = accept(door, nullptr, nullptr);
+          for (int count = 0; count < 200; ++count) write(client, bytes, sizeof bytes);
+          close(client);
+          for (;;) puts("sent 1"), usleep(33000);
+        }"""), port := free_ports())
+
+    def count_bytes(once):
+        with socket.create_connection(("127.0.0.1", port)) as client:
+            once()
+            return sum(map(len, iter(lambda: client.recv(1 << 20), b"")))
+
+    number_after("port", live)
+    assert count_bytes(lambda: None) == 200 * 60000
+    number_after("sent", live)
+    live.stop()
+    served = servers.start("rerun", session_in(live.folder), "--from", 0, "--serve", "--trust",
+                           "--", "tickrec", "record")
+    wait_until(lambda: "waiting for a client" in served.log.read_text(), "it serves")
+    assert count_bytes(lambda: wait_until(
+        lambda: "last bytes" in served.log.read_text() or served.process.poll() is not None,
+        "the replay has ended")) == 200 * 60000
