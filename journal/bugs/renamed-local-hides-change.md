@@ -9,6 +9,9 @@ Kind: wrong answers. State: fixed.
 
 **Fix.** A local that only one build declares is paired by its last name, or else by its order among those of its thread and type, or with a global of its name. A difference in such a pair is a doubt that names the step. So are several that cannot be told apart.
 After a play from step 0, pointers to a stack go by the variables that they lead to.
+A compiler drops a local that never changes. If the other build then changes it, that is a doubt, as it is for a static.
+
+**What stays.** A local that is dropped and also renamed or made static looks like new state. The generated servers had such cases by chance, and their parts were changed so that the original's value varies.
 
 **Cost.** A patch that removes a local of a waiting function, and adds an unrelated one of that type, is `inconclusive`.
 

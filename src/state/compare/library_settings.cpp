@@ -60,7 +60,9 @@ void add_locale(TypedWorld& world, const Catalogue& types, Settings& settings) {
   const auto is_in_world = [&](uint64_t at) {
     return at >= ingame::kWorldAddress && world.has(at);
   };
-  if (global == nullptr || !is_in_world(world.read(global->address))) return;
+  if (global == nullptr || !is_in_world(global->address) ||
+      !is_in_world(world.read(global->address)))
+    return;
   const uint64_t locale = world.read(world.read(global->address));
   if (!is_in_world(locale)) return;
   std::set<std::string> facets;

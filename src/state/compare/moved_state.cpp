@@ -118,9 +118,11 @@ void MovedState::compare_pair(const Both<const Variable*>& pair, Both<uint64_t> 
 void MovedState::add_globals(Side side, std::vector<Variable>& all) const {
   for (const elf::Symbol* global : walk_.builds.lone_globals(side)) {
     const Catalogue::Global* const declared = walk_.builds.types(side).global(*global);
-    if (declared != nullptr && !declared->is_const && !is_tools_own(*global))
-      add_with_parts(
-          {{walk_.builds.program(side).path_of(*global), global->address, declared->type}}, all);
+    if (declared == nullptr || declared->is_const || is_tools_own(*global)) continue;
+    // Clang's symbol for a static of C has only its function's name before the dot.
+    std::string path = walk_.builds.program(side).path_of(*global);
+    if (global->name.ends_with("." + declared->name)) path += "::" + declared->name;
+    add_with_parts({{path, global->address, declared->type}}, all);
   }
 }
 

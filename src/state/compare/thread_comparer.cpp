@@ -17,6 +17,10 @@ using State = ThreadRecord::State;
 
 constexpr uint64_t kWordBytes = 8;
 constexpr std::string_view kSchedulersWait = "tickrec::ingame::wait(";
+// What a server can set for a thread.
+constexpr std::array kThreadsSettings{"signals.blocked",      "signals.pending", "is_detached",
+                                      "is_cancelled",         "refuses_cancel",  "cancels_anywhere",
+                                      "is_always_background", "policy",          "priority"};
 
 uint64_t bits_of(const void* pointer) { return reinterpret_cast<uint64_t>(pointer); }
 
@@ -34,6 +38,22 @@ std::string_view thread_of(const Local& local) {
   return rest.substr(0, rest.find(' '));
 }
 
+// A thread has more than its record, in a layout that only the runtime's own globals lead to.
+std::vector<Variable> fields_of_thread(const Program& program) {
+  std::vector<Variable> fields;
+  for (const elf::Symbol& symbol : program.file().symbols()) {
+    const Catalogue::Global* const global =
+        symbol.name.starts_with("_ZN7tickrec6ingame") ? program.types().global(symbol) : nullptr;
+    const Type* const type = global == nullptr            ? nullptr
+                             : global->type->is_pointer() ? global->type->element
+                                                          : global->type;
+    if (type == nullptr || type->field("refuses_cancel") == nullptr) continue;
+    for (const Field& field : type->fields) add_with_parts({field}, fields);
+    break;
+  }
+  return fields;
+}
+
 uint64_t mask_of(uint8_t bytes) {
   uint64_t mask = 0;
   for (uint64_t byte = 0; byte < kWordBytes; ++byte)
@@ -48,6 +68,7 @@ ThreadComparer::ThreadComparer(Walk& walk)
         return walk.builds.program(side).types().frames() != nullptr;
       })) {
   if (!has_threads_) return;
+  thread_fields_ = for_both([&](Side side) { return fields_of_thread(walk.builds.program(side)); });
   liveness_.emplace(walk.builds.program(kOriginal));
   patched_liveness_.emplace(walk.builds.program(kPatched));
   walk.compare_pointers_to_stacks = [this](Both<uint64_t> values) {
@@ -89,6 +110,7 @@ void ThreadComparer::pair_renamed_locals() {
   guessed_keys_.clear();
   lone_locals_ = {};
   unpaired_local_.reset();
+  written_local_.reset();
   auto lone = for_both([&](Side side) {
     std::set<std::string_view> others;
     for (const Local& other : locals_[1 - side]) others.insert(other.key);
@@ -123,15 +145,11 @@ void ThreadComparer::pair_renamed_locals() {
   });
   // A compiler may give a place to a variable in only one build.
   for (const Side side : kSides) {
-    const Side other = side == kOriginal ? kPatched : kOriginal;
-    const FrameTables& tables = *walk_.builds.types(other).frames();
     std::erase_if(lone[side], [&](const Local* local) {
-      return std::ranges::any_of(threads_[other], [&](const Parked& thread) {
-        return std::ranges::any_of(thread.frames, [&](const Frame& frame) {
-          return !is_runtimes(walk_.builds.program(other), frame) &&
-                 tables.has_variable(frame.instruction, name_in_source(*local));
-        });
-      });
+      const std::optional<bool> is_dropped =
+          is_dropped_in(side == kOriginal ? kPatched : kOriginal, name_in_source(*local));
+      if (is_dropped == true) note_if_written(side, *local);
+      return is_dropped.has_value();
     });
   }
   const auto thread_and_type = [](const Local& local) {
@@ -150,6 +168,26 @@ void ThreadComparer::pair_renamed_locals() {
   }
 }
 
+// Nothing if no waiting function declares it.
+std::optional<bool> ThreadComparer::is_dropped_in(Side side, const std::string& local) const {
+  for (const Parked& thread : threads_[side]) {
+    for (const Frame& frame : thread.frames) {
+      if (is_runtimes(walk_.builds.program(side), frame)) continue;
+      const auto& declared = walk_.builds.types(side).frames()->declared_at(frame.instruction);
+      if (const auto found = declared.find(local); found != declared.end()) return found->second;
+    }
+  }
+  return std::nullopt;
+}
+
+// Once the build that keeps it has changed it, nothing shows what the other has.
+void ThreadComparer::note_if_written(Side side, const Local& local) {
+  if (!local.type->is_number()) return;
+  const BytesView now = walk_.worlds[side].bytes(local.address, local.type->size);
+  if (first_values_[side].try_emplace(local.key, now).first->second != now)
+    written_local_ = local.name;
+}
+
 void ThreadComparer::compare() {
   walk_.graph.reads(ingame::kThreadStacksAddress, 1);
   const auto numbers = for_both([&](Side side) {
@@ -166,10 +204,14 @@ void ThreadComparer::compare() {
   for (size_t index = 0; index < numbers[kOriginal].size(); ++index)
     compare({&threads_[kOriginal][index], &threads_[kPatched][index]});
   walk_.moved.compare_locals(lone_locals_);
-  if (!unpaired_local_ || !is_last_step_) return;
-  const Walk::Within within(walk_, PathPart{*unpaired_local_});
-  walk_.is_unsettled("the patch may have renamed it, and nothing shows to what",
-                     [] { return Both<std::string>(); });
+  const auto doubt = [&](const std::string& local, std::string_view why) {
+    const Walk::Within within(walk_, PathPart{local});
+    walk_.is_unsettled(why, [] { return Both<std::string>(); });
+  };
+  if (written_local_)
+    doubt(*written_local_, "it changes in one build, and the other's compiler drops it");
+  if (unpaired_local_ && is_last_step_)
+    doubt(*unpaired_local_, "the patch may have renamed it, and nothing shows to what");
 }
 
 void ThreadComparer::compare(Both<const Parked*> threads) {
@@ -199,6 +241,7 @@ void ThreadComparer::compare(Both<const Parked*> threads) {
     follow("(its argument or result)", &ThreadRecord::argument_or_result, nullptr);
     follow("(its keys)", &ThreadRecord::values, nullptr);
     follow("(its outside job)", &ThreadRecord::outside_job, nullptr);
+    compare_settings({address, threads[kPatched]->entry.address});
   }
 
   // From the outermost in. A build from step 0 may have inlined a function that the other has not.
@@ -230,6 +273,19 @@ void ThreadComparer::compare(Both<const Parked*> threads) {
     return walk_.is_unsettled("its stack cannot be unwound", [] { return Both<std::string>(); });
   const Walk::Within unknown(walk_, "it is in a part of a stack that cannot be unwound");
   compare_storage(walk_, rest, sizes);
+}
+
+void ThreadComparer::compare_settings(Both<uint64_t> threads) {
+  for (const std::string_view name : kThreadsSettings) {
+    const auto fields = for_both(
+        [&](Side side) { return std::ranges::find(thread_fields_[side], name, &Field::name); });
+    if (std::ranges::any_of(kSides,
+                            [&](Side side) { return fields[side] == thread_fields_[side].end(); }))
+      continue;
+    const Walk::Within within(walk_, PathPart{name});
+    compare_value(walk_, walk_.builds.match(*fields[kOriginal]->type, *fields[kPatched]->type),
+                  for_both([&](Side side) { return threads[side] + fields[side]->offset; }));
+  }
 }
 
 std::string ThreadComparer::function_of(Side side, const Frame& frame) const {

@@ -29,7 +29,10 @@ class ThreadComparer {
   using Frames = Both<const std::vector<Frame>*>;
 
   void pair_renamed_locals();
+  std::optional<bool> is_dropped_in(Side side, const std::string& local) const;
+  void note_if_written(Side side, const Local& local);
   void compare(Both<const Parked*> threads);
+  void compare_settings(Both<uint64_t> threads);
   bool compare_places(Both<const Parked*> threads);
   void compare_frame(const Frames& frames, Both<size_t> index, bool is_interrupted);
   void compare_blocks_of(const Frames& frames, Both<size_t> index);
@@ -48,14 +51,17 @@ class ThreadComparer {
   Walk& walk_;
   const bool has_threads_;
   std::optional<FrameLiveness> liveness_, patched_liveness_;
+  Both<std::vector<Variable>> thread_fields_;
   Both<std::vector<Parked>> threads_;
   Both<std::vector<Local>> locals_;  // Those that both have.
   std::map<std::string, const Local*> patched_locals_;
   std::set<std::string> guessed_keys_;         // Of those that the patch seems to rename or retype.
   Both<std::vector<Variable>> lone_locals_;    // The other build has none that could be them.
   std::optional<std::string> unpaired_local_;  // It has several.
-  std::string thread_name_;                    // Of the one that is being compared.
-  size_t wait_digest_ = 0;                     // The same. It changes whenever that thread has run.
+  Both<std::map<std::string, Bytes>> first_values_;  // By key, of those that the other build drops.
+  std::optional<std::string> written_local_;         // One of those.
+  std::string thread_name_;                          // Of the one that is being compared.
+  size_t wait_digest_ = 0;  // The same. It changes whenever that thread has run.
   // By call and address: that digest, and both values, when a temporary there first differed.
   std::map<std::pair<uint64_t, uint64_t>, std::pair<size_t, Both<uint64_t>>> unequal_temporaries_;
   bool is_last_step_ = false;

@@ -110,7 +110,7 @@ class VariableReader {
     for_each_child(scope, [&](Dwarf_Die child) {
       if (tag_of(child) == DW_TAG_formal_parameter ||
           (tag_of(child) == DW_TAG_variable && !is_static(child)))
-        names.insert(std::string(function) + "::" + std::string(name_of(child)));
+        names[std::string(function) + "::" + std::string(name_of(child))] = is_dropped(child);
       const bool is_declared = reached == 0 || number_of(child, DW_AT_decl_line) < reached;
       if (tag_of(child) == DW_TAG_formal_parameter ||
           (tag_of(child) == DW_TAG_variable && is_declared))
@@ -120,13 +120,21 @@ class VariableReader {
   }
 
   std::vector<FrameVariable> variables;
-  std::set<std::string> names;
+  std::map<std::string, bool> names;
   std::set<std::string> hidden_names;
 
  private:
   bool is_static(Dwarf_Die variable) const {
     const std::span<const Dwarf_Op> steps = location_of(variable, DW_AT_location, instruction_);
     return steps.size() == 1 && (steps[0].atom == DW_OP_addr || steps[0].atom == DW_OP_addrx);
+  }
+
+  bool is_dropped(Dwarf_Die variable) const {
+    const std::span<const Dwarf_Op> steps = location_of(variable, DW_AT_location, instruction_);
+    if (steps.size() != 2 || steps[1].atom != DW_OP_stack_value)
+      return dwarf_hasattr(&variable, DW_AT_location) == 0;
+    return (steps[0].atom >= DW_OP_lit0 && steps[0].atom <= DW_OP_lit31) ||
+           (steps[0].atom >= DW_OP_const1u && steps[0].atom <= DW_OP_consts);
   }
 
   uint64_t own_line() {
@@ -221,10 +229,10 @@ const std::vector<FrameVariable>& FrameTables::variables_at(uint64_t instruction
   return known->second;
 }
 
-bool FrameTables::has_variable(uint64_t instruction, const std::string& name) const {
+const std::map<std::string, bool>& FrameTables::declared_at(uint64_t instruction) const {
   variables_at(instruction);
   const std::lock_guard lock(mutex_);
-  return names_[instruction].contains(name);
+  return names_[instruction];
 }
 
 bool FrameTables::hides_variable(uint64_t instruction, const std::string& name) const {

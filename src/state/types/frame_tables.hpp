@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <set>
 
@@ -41,8 +42,9 @@ class FrameTables {
   const FrameRule* rule_at(uint64_t instruction) const;
   // Those that have been declared by then, and lie whole in one place.
   const std::vector<FrameVariable>& variables_at(uint64_t instruction) const;
-  // Whether a local of that name is in scope there, even if it has no place.
-  bool has_variable(uint64_t instruction, const std::string& name) const;
+  // By name, each local that is in scope there, even if it has no place: whether the compiler has
+  // dropped it or made it a constant, as it does one that never changes.
+  const std::map<std::string, bool>& declared_at(uint64_t instruction) const;
   // Whether one has been declared by then that the compiler has removed, or split up there.
   bool hides_variable(uint64_t instruction, const std::string& name) const;
   // Whether any function has one of that name. The first call reads all debug information.
@@ -58,7 +60,7 @@ class FrameTables {
   mutable std::mutex mutex_;
   mutable std::unordered_map<uint64_t, std::optional<FrameRule>> rules_;
   mutable std::unordered_map<uint64_t, std::vector<FrameVariable>> variables_;
-  mutable std::unordered_map<uint64_t, std::set<std::string>> names_;
+  mutable std::unordered_map<uint64_t, std::map<std::string, bool>> names_;
   mutable std::unordered_map<uint64_t, std::set<std::string>> hidden_names_;
   mutable std::optional<std::set<std::string>> all_names_;
 };

@@ -137,3 +137,10 @@ def test_what_luas_collector_is_told_is_noticed_and_what_it_does_is_not(shop, fi
     report = shop.json("rerun", shop.play(game, 100, lead=50), "--build", patch, code=None)
     assert report["verdict"] == ("inconclusive" if told else "equivalent"), report
     assert not told or told in report["reason"], report
+
+
+def test_an_engines_stream_leaves_no_setting_in_doubt(shop):
+    game = engine("/* new */", "drops = {int((std::ostringstream() << n).str().size())};",
+                  "#include <sstream>\n")
+    report = shop.try_patch(game, "/* new */", "long armour = 0;", options=["--tickrec-own-memory"])
+    assert report["verdict"] == "equivalent", report["reason"]

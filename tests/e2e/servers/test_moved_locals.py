@@ -31,13 +31,9 @@ def desk(tmp_path_factory):
         yield desk
 
 
-def build(desk, source):
-    return desk.build_text("server.c", source, "-O0", name=desk.new_folder() / "server")
-
-
-@pytest.fixture(scope="module")
-def file(desk):
-    return desk.record(build(desk, SERVER)).file
+def build(desk, source, compiler="gcc", level="-O0"):
+    return desk.build_text("server.c", source, level, name=desk.new_folder() / "server",
+                           compiler=compiler)
 
 
 @pytest.mark.parametrize("rewrite, change, step", [
@@ -46,9 +42,23 @@ def file(desk):
     (("red = 1, blue = 2", "blue = 2, red = 1"),
      ("int* turn = &red", "int* turn = &blue", "choose(&red, &blue", "choose(&blue, &red"), 0)],
     ids=["renamed", "static", "exchanged"])
-def test_a_rewrite_of_a_local_hides_no_change(desk, file, rewrite, change, step):
+@pytest.mark.parametrize("compiler", ["gcc", "clang-19"])
+def test_a_rewrite_of_a_local_hides_no_change(desk, compiler, rewrite, change, step):
+    file = desk.record(build(desk, SERVER, compiler)).file
     rewritten = edited(SERVER, *rewrite)
-    desk.tickrec("rerun", file, "--build", build(desk, rewritten))
-    report = desk.json("rerun", file, "--build", build(desk, edited(rewritten, *change)),
-                       code=INCONCLUSIVE)
+    desk.tickrec("rerun", file, "--build", build(desk, rewritten, compiler))
+    patch = build(desk, edited(rewritten, *change), compiler)
+    report = desk.json("rerun", file, "--build", patch, code=INCONCLUSIVE)
     assert f"step {step}:" in report["reason"]
+
+
+def test_nor_does_a_compiler_that_drops_one_which_the_original_never_changes(desk):
+    def optimised(source):
+        return build(desk, source, level="-O2")
+
+    game = edited(SERVER, "+= 7", "+= 0", "  tickrec_mark(",
+                  '  printf("%ld", score), tickrec_mark(', "turn = choose(&red, &blue, frame);", "")
+    file = desk.record(optimised(game)).file
+    patch = optimised(edited(game, "(frame == 30) score += 0",
+                             "(frame > 30) score = 3 * score + frame"))
+    desk.tickrec("rerun", file, "--build", patch, "--to", 35, code=INCONCLUSIVE)
