@@ -11,4 +11,6 @@ Kind: wrong answer. State: fixed.
 
 **Cost.** Such a patch is `inconclusive`.
 
+**What failed.** The first fix also doubted a true fix of a crash, which goes on to ask for inputs that the room died before taking. Now only a step that both builds finish alike counts.
+
 **Test.** `tests/e2e/servers/test_patched_servers.py::test_nor_is_one_that_takes_its_inputs_a_frame_sooner`, seen to fail without the fix.

@@ -5,8 +5,8 @@ namespace tickrec::game {
 // What a server in a re-run has done with tickrec_take_input().
 struct InputUse {
   bool has_asked = false;
-  // It was given one of the live room's that it had not put itself, or none though it had put one.
-  bool has_taken_undecoded = false;
+  bool has_taken_undecoded = false;  // One of the live room's that it had not put itself.
+  bool has_missed_own = false;       // It was given none, though one that it had put was waiting.
 };
 
 }  // namespace tickrec::game

@@ -162,7 +162,7 @@ int64_t take_input(IoSource& io, const IoCall& call) {
       question_for(Fact::kInput, kInputsSubject, state.progress.next_input));
   if (next == state.answers.end() || next->first > now) {
     // By itself, it would be given the input that it has put.
-    state.input_use.has_taken_undecoded |= !is_after_step && !state.own_untaken_inputs.empty();
+    state.input_use.has_missed_own |= !is_after_step && !state.own_untaken_inputs.empty();
     return 0;
   }
   state.progress.next_input = next->first.version + 1;

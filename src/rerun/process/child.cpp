@@ -104,6 +104,7 @@ class Child {
     const game::InputUse use = game_->io().take_input_use();
     answer_.set_has_asked_for_input(use.has_asked);
     answer_.set_has_taken_undecoded(use.has_taken_undecoded);
+    answer_.set_has_missed_own_input(use.has_missed_own);
   }
 
   // False if the order gets no answer.

@@ -297,6 +297,10 @@ class PatchedPair {
     if (!report_.first_difference && step > start_.patched.step &&
         original_.replay->answer().decoded_inputs() != patched_.replay->answer().decoded_inputs())
       doubt_other_inputs(step);
+    // Only in a step that the original has finished: one that crashed had yet to take the rest.
+    if (!report_.first_difference && patched_.replay->answer().has_missed_own_input() &&
+        !original_.replay->answer().has_missed_own_input())
+      doubt_other_inputs(step);
   }
 
   // Rule 36: the patch goes on to take the live room's inputs, and not those that it has decoded.
