@@ -63,6 +63,16 @@ std::optional<std::string> servers_other_set_up(const Snapshot& ours, const Snap
 using Programs = types::Both<std::shared_ptr<const types::Program>>;
 using Step0 = std::variant<Snapshot, Obstacle>;
 
+// A session that took another over lacks what that one read in set-up.
+Obstacle unknown_set_up(const Occasion& occasion) {
+  Obstacle obstacle = obstacle_of(graft::other_set_up());
+  obstacle.what =
+      "the patch may change set-up, which was played in the session that this one took over";
+  obstacle.advice =
+      fmt::format("With --from {} it takes that over as it is.", occasion.recorded.step);
+  return obstacle;
+}
+
 // The code that ran before step 1 has left its work in the world, and will not run again. Gives the
 // step 0 that both builds make.
 Step0 shared_step_0(const Programs& programs, const Occasion& occasion) {
@@ -72,6 +82,8 @@ Step0 shared_step_0(const Programs& programs, const Occasion& occasion) {
       open_room(Bytes(grafted->file().bytes()), occasion.recording, occasion.patch_player).get();
   auto ours = opening.get();
   if (ours && theirs) ours->program = base, theirs->program = grafted;  // To read their types once.
+  if (!ours && !occasion.recording.session().parent_session().empty())
+    return unknown_set_up(occasion);
   Obstacle obstacle = obstacle_of(graft::other_set_up());
   if (!ours) {
     obstacle.what = "the recorded build does not open its room again, so set-up cannot be compared";
@@ -126,8 +138,13 @@ std::vector<Obstacle> obstacles_behind(const Report& report, const graft::Graft&
                                        GraftedPatch patch, const std::shared_future<Step0>& step_0,
                                        const Occasion& occasion) {
   if (step_0.valid()) {
-    if (const auto* obstacle = std::get_if<Obstacle>(&step_0.get())) return {*obstacle};
-    patch.step_0 = std::get<Snapshot>(step_0.get());
+    const auto* obstacle = std::get_if<Obstacle>(&step_0.get());
+    // A difference is true of the recorded world, however that was set up.
+    const bool needs_set_up =
+        report.verdict() != Verdict::kDiffers && !occasion.trial.first_step_is_chosen;
+    if (obstacle != nullptr && (needs_set_up || *obstacle != unknown_set_up(occasion)))
+      return {*obstacle};
+    if (obstacle == nullptr) patch.step_0 = std::get<Snapshot>(step_0.get());
   }
   const std::optional<Stop>& stop = report.subject().stop;
   if (const auto obstacle = graft.obstacle_at(stop ? stop->trap : 0))
@@ -197,7 +214,8 @@ std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion)
     step_0 = std::async(std::launch::async, shared_step_0, Programs{base.program, grafted},
                         std::cref(occasion));
     if (!found.empty() || base.world != occasion.recorded.world || !can_play_meanwhile(occasion)) {
-      if (const auto* obstacle = std::get_if<Obstacle>(&step_0.get())) found.push_back(*obstacle);
+      const auto* obstacle = std::get_if<Obstacle>(&step_0.get());
+      if (obstacle != nullptr && *obstacle != unknown_set_up(occasion)) found.push_back(*obstacle);
     }
   }
   for (const Obstacle& obstacle : found) occasion.note(obstacle);
