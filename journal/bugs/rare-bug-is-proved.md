@@ -7,6 +7,6 @@ Kind: verdict. State: open.
 
 **Cause.** No play reaches the failure.
 
-**Fix.** [Several were tried](../excluding-luck.md). Some wrong patch passes any finite set of plays.
+**Fix.** [Several were tried](../excluding-luck.md). Some wrong patch passes any finite set of plays: take a true fix, count its uses in all of them, and let it stop working after one more. It plays exactly as the true fix does, so a proof must pass both or neither.
 
 **Test.** Expected to fail, in `tests/e2e/checks/test_open_proofs.py`: `test_a_patch_that_cures_the_bug_only_for_so_many_hits_is_not_proved`, `test_nor_is_one_that_makes_the_bug_far_rarer`.

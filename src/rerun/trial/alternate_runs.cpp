@@ -261,10 +261,12 @@ bool is_early(Recording& recording, Step step) {
   return step <= Step(kLongestSessionSeconds * recording.session().steps_per_second());
 }
 
-// How many rooms of other seeds are to play as far as the bug, if the new rooms do not.
+// How many rooms of other seeds are to play as far as the bug, if the new rooms do not, or may
+// have the same dice.
 uint32_t add_other_seeds(Recording& recording, Plays& plays, bool has_new_rooms) {
   const PlayTerms& terms = plays.terms();
-  if ((has_new_rooms && terms.failure <= Step(plays.steps_of({kNewRoom}))) ||
+  if ((has_new_rooms && terms.failure <= Step(plays.steps_of({kNewRoom})) &&
+       !plays.may_seed_itself()) ||
       (plays.trial().first_step_is_chosen && terms.steps.first != Step(0)) ||
       !is_early(recording, terms.steps.last) || !plays.add_session(recording))
     return 0;
@@ -278,9 +280,9 @@ bool OtherPlays::are_enough() const { return finished >= kFewestPlays; }
 
 bool OtherPlays::bug_recurs() const { return escaped_steps >= kEscapedStepsNeeded; }
 
-bool OtherPlays::exclude_luck() const {
-  return !failure && escapes >= kEscapesNeeded && bug_recurs();
-}
+bool OtherPlays::bug_is_common() const { return escapes >= kEscapesNeeded; }
+
+bool OtherPlays::exclude_luck() const { return !failure && bug_is_common() && bug_recurs(); }
 
 Step last_step_of_other_plays(Recording& recording, Step failure) {
   return failure + kLeadSeconds * recording.session().steps_per_second();

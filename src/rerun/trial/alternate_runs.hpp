@@ -41,6 +41,8 @@ struct OtherPlays {
   bool are_enough() const;
   // Whether the bug is common enough for a long play to meet it again and again.
   bool bug_recurs() const;
+  // Whether the original has failed many of the plays, in whatever steps.
+  bool bug_is_common() const;
   // Whether a patch that left the bug in could hardly have escaped so often.
   bool exclude_luck() const;
 };

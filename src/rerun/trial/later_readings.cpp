@@ -112,6 +112,30 @@ Bytes usual_readings(const std::deque<StepRecord>& recorded, Recording& /*record
   return packed;
 }
 
+std::deque<StepRecord> with_other_dice(std::deque<StepRecord> records, uint64_t number,
+                                       uint64_t later_us) {
+  std::mt19937_64 random(number);
+  for (StepRecord& record : records) {
+    Bytes packed;
+    for (Reading reading : unpack_readings(record.readings)) {
+      if (reading.kind == ReadingKind::kClock) reading.number += later_us;
+      if (takes_random_bytes(reading.kind) && !is_rooms_note(reading)) {
+        append_new_dice(packed, {reading}, random);
+      } else {
+        append_reading(packed, reading);
+      }
+    }
+    record.readings = std::move(packed);
+  }
+  return records;
+}
+
+bool may_take_a_seed(const StepRecord& record) {
+  return std::ranges::any_of(unpack_readings(record.readings), [](const Reading& one) {
+    return one.kind == ReadingKind::kClock || takes_random_bytes(one.kind);
+  });
+}
+
 LaterReadings::LaterReadings(const std::deque<StepRecord>& recorded)
     : clock_(clock_after(recorded.back().readings, 0)),
       step_us_((age_us_of(recorded.back()) - age_us_of(recorded.front())) / std::ssize(recorded)),

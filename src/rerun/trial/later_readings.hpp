@@ -17,6 +17,13 @@ Bytes usual_readings(const std::deque<StepRecord>& recorded, Recording& recordin
 // they were last seen, and new random bytes. They go before the step's own readings.
 Bytes rest_of_last_step(std::deque<StepRecord> recorded);
 
+// The same steps in a room whose machine gives other random bytes, and whose wall clock is
+// `later_us` ahead. Each `number` gives other bytes.
+std::deque<StepRecord> with_other_dice(std::deque<StepRecord> records, uint64_t number,
+                                       uint64_t later_us);
+// Whether the game may have seeded itself in that step, from random bytes or from the time.
+bool may_take_a_seed(const StepRecord& record);
+
 // For the steps after the recording. The clock runs on, and there are new random bytes.
 class LaterReadings {
  public:

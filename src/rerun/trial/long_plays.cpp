@@ -80,17 +80,14 @@ Play Plays::long_play(size_t number, const Meanings& meanings) const {
                 "one that may be a player's way to leave"};
 }
 
-// Whether the session's log, which may be long, has what could be the game's own joins or leaves.
-bool Plays::learn_own_stays(Recording& recording) {
-  if (std::ranges::all_of(window_.records,
-                          [](const StepRecord& record) { return own_kinds_in(record).empty(); }))
-    return false;
-  StayFinder finder;
+// As many of the last of those steps as are kept. False if they cannot be had.
+bool Plays::read_log(Recording& recording, StepRange steps,
+                     const std::function<void(const StepRecord&)>& note) const {
   try {
-    const StepRange kept = recording.runnable_end_of({Step(0), terms_.steps.last});
+    const StepRange kept = recording.runnable_end_of(steps);
     LogCursor log(recording, recording.plan(kept));
     for (Step step = kept.first; step <= kept.last; ++step) {
-      finder.note(log.at(step));
+      note(log.at(step));
       log.forget_before(step);
       keep_going();
     }
@@ -100,6 +97,33 @@ bool Plays::learn_own_stays(Recording& recording) {
     if (error.cause() != Cause::kUnavailable && error.cause() != Cause::kDamaged) throw;
     return false;
   }
+  return true;
+}
+
+// A player can leave in each lap only if it can come back, and most have joined long before.
+void Plays::learn_joins_of_leavers(Recording& recording) {
+  Joins known = earlier_joins_, older;
+  bool lacks_one = false;
+  for (const StepRecord& record : window_.records) {
+    note_joins(record, known);
+    for (const Action& action : unpack_actions(record.actions))
+      lacks_one |= action.kind == TICKREC_ACTION_LEAVE && !known.contains(action.client);
+  }
+  if (!lacks_one || terms_.steps.first == Step(0)) return;
+  if (read_log(recording, {Step(0), terms_.steps.first},
+               [&](const StepRecord& record) { note_joins(record, older); }))
+    earlier_joins_.merge(older);
+}
+
+// Whether the session's log, which may be long, has what could be the game's own joins or leaves.
+bool Plays::learn_own_stays(Recording& recording) {
+  if (std::ranges::all_of(window_.records,
+                          [](const StepRecord& record) { return own_kinds_in(record).empty(); }))
+    return false;
+  StayFinder finder;
+  if (!read_log(recording, {Step(0), terms_.steps.last},
+                [&](const StepRecord& record) { finder.note(record); }))
+    return false;
   can_play_elsewhere_ = false;
   own_stays_ = finder.found();
   return !own_stays_.join_kinds.empty() || !own_stays_.leave_kinds.empty();
@@ -231,7 +255,25 @@ PlayResult Plays::try_repeating_the_trigger(Contenders& lane, size_t number) con
     result = try_long_play(lane, number, {.repeated_kinds = trigger_kinds_});
   if (!result.ending.is_failure() && !doubtful_kinds_.empty())
     result = try_repeating_the_doubtful(lane, number);
-  return result.ending.is_failure() ? result : try_repeating_the_packets(lane, number);
+  if (!result.ending.is_failure()) result = try_repeating_the_packets(lane, number);
+  return result.ending.is_failure() ? result : try_repeating_the_visits(lane);
+}
+
+// A server may leak something with each connection. Its players may have other numbers when they
+// come back, so the later laps have no inputs. A failure counts only if the connections bring it.
+PlayResult Plays::try_repeating_the_visits(Contenders& lane) const {
+  if (!server_wire::Config::is_a_servers(session_.config())) return {};
+  const size_t recorded = window_.records.size();
+  Play idle{delay(window_.records, kLaps * recorded, 0)};
+  for (StepRecord& record : idle.records | std::views::drop(recorded)) record.actions.clear();
+  auto records = with_visits_repeated(recorded, idle.records);
+  if (!records) return {};
+  PlayResult result =
+      try_patch(lane, {*std::move(records), "when its clients connect again and again"},
+                Excuse::kStopInThatStep);
+  if (!result.ending.is_failure()) return {};
+  const Ending alone = run(lane.patched, idle);
+  return alone.kind == kFinished || alone.step > result.ending.step ? result : PlayResult();
 }
 
 // A server drops a client that falls silent, and then ignores its inputs. So here the packets come

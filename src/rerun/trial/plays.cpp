@@ -22,6 +22,8 @@ constexpr uint64_t kMostAtOnce = 48;
 // For a patch that cures the bug only while a room is young. It is 33 hours at 30 steps a second,
 // exact as a float, and a multiple of the usual periods: 1 to 16, 100 and 3,600.
 constexpr uint64_t kStepsFarAhead = 3'603'600;
+// Between the wall clocks of two rooms of other seeds. It changes each unit from seconds down.
+constexpr uint64_t kOtherRoomsLagUs = 1'001'003;
 // Each costs a process and a copy of the world. One for each player would all show the same.
 constexpr size_t kMostCounters = 8;
 
@@ -76,6 +78,7 @@ Plays::Plays(Recording& recording, const Trial& trial, const PatchedStart& start
   window_ = {log.take({first, last}), last - first + kTailSeconds * second};
   player_.usual_readings = std::make_shared<Bytes>(usual_readings(window_.records, recording));
   window_.records = to_vary(session_, std::move(window_.records));
+  learn_joins_of_leavers(recording);
   player_.allowed_imports = patch_player.allowed_imports;
   player_.rest_of_last_step = patch_player.rest_of_last_step;
   builds_.patched.side_globals = side_globals_of(*start.patched.program, start.started_afresh);
@@ -96,6 +99,10 @@ bool Plays::add_session(Recording& recording) {
                       terms_.steps.first};
   }
   return !whole_session_.records.empty();
+}
+
+bool Plays::may_seed_itself() const {
+  return std::ranges::any_of(new_room_.records, may_take_a_seed);
 }
 
 size_t Plays::most_at_once() const {
@@ -175,11 +182,24 @@ PlayResult Plays::try_nudged(Contenders& lane, const PlayTask& task, const Scrip
 // Dice that no input moves differ only in such a room, and a patch that merely rolls them once more
 // fails there where the original does not. Nothing else counts, since another room may have other
 // bugs, or lack what the check reads.
+//
+// A game may seed itself, so the room has other random bytes and another time too. It does without
+// those if they lead the game to what the live room did not read, such as a file of another name.
 PlayResult Plays::try_other_seed(Contenders& lane, uint32_t number) const {
   Play play{nudge(to_vary(session_, whole_session_.records), steps_of({PlayTask::Kind::kOtherSeed}),
                   number),
             "in a room with another seed", session_.seed() + 1 + number, terms_.steps.first};
-  Ending ending = run(lane.patched, play);
+  const std::deque<StepRecord> as_recorded = std::move(play.records);
+  Ending ending{kCutShort};
+  for (const uint64_t later_us : {(number + 1) * kOtherRoomsLagUs, uint64_t{0}}) {
+    if (ending.kind != kCutShort) break;
+    play.records = with_other_dice(as_recorded, number, later_us);
+    ending = run(lane.patched, play);
+  }
+  if (ending.kind == kCutShort) {
+    play.records = as_recorded;
+    ending = run(lane.patched, play);
+  }
   if (!shows_the_bug(ending)) return {};
   const Ending theirs = run(lane.original, play);
   if (theirs.step < ending.step || (theirs.step == ending.step && theirs.kind != kFinished))

@@ -68,6 +68,8 @@ class Plays {
   // kept.
   bool add_other_rooms(Recording& recording);
   bool add_session(Recording& recording);
+  // After add_other_rooms(). If so, those rooms may all have the recorded one's dice.
+  bool may_seed_itself() const;
   // Whether the session's log, which may be long, has what could be the game's own joins or leaves.
   // Long plays then take account of them. None may be running.
   bool learn_own_stays(Recording& recording);
@@ -129,6 +131,9 @@ class Plays {
 
   // These are in long_plays.cpp.
   Play long_play(size_t number, const Meanings& meanings = {}) const;
+  bool read_log(Recording& recording, StepRange steps,
+                const std::function<void(const StepRecord&)>& note) const;
+  void learn_joins_of_leavers(Recording& recording);
   void learn_laps(Contenders& lane);
   bool ignores_repeated_inputs(Contender patched) const;
   void learn_triggers(Contenders& lane);
@@ -142,6 +147,7 @@ class Plays {
                          uint64_t steps_later) const;
   PlayResult try_repeating_the_trigger(Contenders& lane, size_t number) const;
   PlayResult try_repeating_the_packets(Contenders& lane, size_t number) const;
+  PlayResult try_repeating_the_visits(Contenders& lane) const;
   PlayResult try_repeating_the_doubtful(Contenders& lane, size_t number) const;
 
   const format::SessionInfo session_;

@@ -288,6 +288,38 @@ void prove_marked_failure(Recording& recording, const Trial& trial, Attempt& pro
   proved.patch_failed = plays.failure.has_value();
 }
 
+// The same for a crash or a hang that comes long after the check's first failure. That may be its
+// cause, or another bug. No play so far has got to it, and none can while the check ends it first.
+void prove_later_stop(Recording& recording, Trial trial, Attempt& proved, StageTimes& stage_times) {
+  Report& report = proved.report;
+  const std::optional<Stop>& stop = report.original.stop;
+  const Step first = report.original.first_failure().value();
+  if (!stop || stop->step <= last_step_of_other_plays(recording, first)) return;
+  trial.check.reset();
+  const Step late = stop->step - recording.session().steps_per_second();
+  const bool is_mended_alone =
+      mending_from(recording, trial, late, stop->step, stage_times) == Mending::kDirect;
+  const OtherPlays plays =
+      play_in_other_ways(recording, trial, proved, stop->step,
+                         is_mended_alone ? Search::kForFailures : Search::kForEscapesNearby, {});
+  stage_times.end("other_plays");
+  Proof proof = *report.proof;
+  if (plays.failure) {
+    proof = fails_otherwise(report, plays.failure->ending);
+  } else if (!plays.are_enough()) {
+    proof = has_too_few_plays(plays);
+  } else if (!is_mended_alone && !plays.bug_is_common()) {
+    proof = may_have_steered(
+        report, fmt::format("It mends the failure of step {}, but the stop of step {} may be "
+                            "another bug.",
+                            first, stop->step));
+  }
+  proof.plays_passed = report.proof->plays_passed;
+  proof.plays_cut_short = report.proof->plays_cut_short;
+  report.proof = proof;
+  proved.patch_failed = plays.failure.has_value();
+}
+
 bool rests_on_raw_packets(Recording& recording, const PatchRun& run) {
   return server_wire::Config::is_a_servers(recording.session().config()) && run.start &&
          has_only_raw_packets(LogCursor(run.start->original.log_cursor).take(run.report.steps));
@@ -344,6 +376,7 @@ Attempt attempt(Recording& recording, const Trial& trial, StageTimes& stage_time
   if (!report.proof) {
     Attempt tried = exclude_luck(recording, trial, std::move(run), stage_times);
     if (tried.verdict() == kProved) prove_marked_failure(recording, trial, tried, stage_times);
+    if (tried.verdict() == kProved) prove_later_stop(recording, trial, tried, stage_times);
     return tried;
   }
   if (report.proof->verdict == kNotReproduced) {  // A batch then goes by the comparison.

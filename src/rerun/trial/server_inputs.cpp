@@ -1,6 +1,8 @@
 #include "rerun/trial/server_inputs.hpp"
 
 #include <csignal>
+#include <map>
+#include <set>
 
 #include "base/readings.hpp"
 #include "game/io/server_calls.hpp"
@@ -25,6 +27,35 @@ bool has_any(const StepRecord& record, std::string_view subject) {
 bool has_packet(const StepRecord& record) {
   return std::ranges::count(unpack_actions(record.actions), TICKREC_ACTION_INPUT, &Action::kind) >
          0;
+}
+
+// They borrow from a record that has inputs as actions.
+std::vector<Action> packets_in(const StepRecord& record) {
+  for (const Reading& reading : unpack_readings(record.readings)) {
+    if (is_about(reading, kPacketsSubject)) return unpack_actions(reading.answer);
+  }
+  return {};
+}
+
+// By client, whether it has ended. Only a connection ends, so only the sockets that have had such a
+// client are known to take connections.
+std::map<uint32_t, bool> visits_in(const std::deque<StepRecord>& records, size_t count) {
+  std::map<uint32_t, uint32_t> sockets;
+  std::set<uint32_t> ended, listening;
+  for (size_t index = 1; index < count; ++index) {
+    for (Action action : packets_in(records[index])) {
+      if (action.kind == TICKREC_ACTION_JOIN)
+        sockets[action.client] = server_wire::take<server_wire::Peer>(action.data).socket;
+      if (action.kind != TICKREC_ACTION_LEAVE || !sockets.contains(action.client)) continue;
+      ended.insert(action.client);
+      listening.insert(sockets[action.client]);
+    }
+  }
+  std::map<uint32_t, bool> visits;
+  for (const auto& [client, socket] : sockets) {
+    if (listening.contains(socket)) visits[client] = ended.contains(client);
+  }
+  return visits;
 }
 
 }  // namespace
@@ -103,6 +134,41 @@ std::optional<std::deque<StepRecord>> with_packets_repeated(size_t recorded,
                    {ReadingKind::kFact, kPacketsSubject, kInputFact, 0, 0, packets});
   }
   return has_repeated ? std::optional(std::move(records)) : std::nullopt;
+}
+
+std::optional<std::deque<StepRecord>> with_visits_repeated(size_t recorded,
+                                                           std::deque<StepRecord> records) {
+  const std::map<uint32_t, bool> visits = visits_in(records, recorded);
+  if (visits.empty()) return std::nullopt;
+  uint32_t last_client = 0;
+  for (size_t index = 1; index < recorded; ++index) {
+    for (const Action& action : packets_in(records[index])) {
+      if (action.kind == TICKREC_ACTION_JOIN) last_client = std::max(last_client, action.client);
+    }
+  }
+  const uint32_t clients_in_lap = last_client - visits.begin()->first + 1;
+  constexpr int32_t kNoError = 0;
+  for (size_t index = recorded; index < records.size(); ++index) {
+    const auto renumbering = static_cast<uint32_t>(index / recorded * clients_in_lap);
+    Bytes packets;
+    if (index % recorded == 0) {
+      for (const auto& [client, has_ended] : visits) {
+        if (!has_ended)
+          append_action(packets, {TICKREC_ACTION_LEAVE, client + renumbering - clients_in_lap, 0,
+                                  server_wire::bytes_of(kNoError)});
+      }
+    } else {
+      for (Action action : packets_in(records[index % recorded])) {
+        if (!visits.contains(action.client)) continue;
+        action.client += renumbering;
+        append_action(packets, action);
+      }
+    }
+    if (!packets.empty())
+      append_reading(records[index].readings,
+                     {ReadingKind::kFact, kPacketsSubject, kInputFact, 0, 0, packets});
+  }
+  return records;
 }
 
 std::optional<std::deque<StepRecord>> without_packets_from(Step step,

@@ -27,6 +27,12 @@ std::optional<std::deque<StepRecord>> without_packets_from(Step step,
 std::optional<std::deque<StepRecord>> with_packets_repeated(size_t recorded,
                                                             std::deque<StepRecord> records);
 
+// Of the same: the connections that the first so many steps accept come round again, with their
+// packets and under new numbers. Each ends with its lap at the latest. Nothing if none of them has
+// ended in those steps.
+std::optional<std::deque<StepRecord>> with_visits_repeated(size_t recorded,
+                                                           std::deque<StepRecord> records);
+
 // Whether that step has a signal that asks a server to end. The record is not in the varied form.
 bool asks_to_end(const StepRecord& record);
 

@@ -1,7 +1,7 @@
 """Each thing that a proof claims has a play that tested it, and a true fix is not blamed."""
 import pytest
 
-from workshop import BACKEND, INPUT, Workshop, edited, world
+from workshop import BACKEND, INPUT, JOIN, LEAVE, Workshop, edited, world
 
 NO_HARM = "expect(w.harm == 0)"
 
@@ -49,6 +49,36 @@ def test_another_roll_of_dice_that_no_input_moves_is_not_proved(shop, step):
                        step + 10, [], *shop.check(NO_HARM)) == ["inconclusive", "proved"]
 
 
+@pytest.mark.parametrize("seed", ["std::random_device()()", "time(nullptr)"])
+def test_nor_is_it_in_a_game_that_seeds_itself(shop, seed):
+    """The check is against whatever the recorded room has rolled."""
+    game = world(f"int roll = -1; uint64_t dice = {seed};", "if (n == 100) roll = dice % 2;",
+                 headers=["ctime", "random"])
+    original, lucky, fix = shop.build_all(
+        game, edited(game, "dice % 2", "(dice + 1) % 2"), edited(game, "dice % 2", "2"))
+    file = shop.play(original, 110)
+    rolled = shop.tickrec("inspect", file, "roll").stdout.split()[-1]
+    check = shop.check(f"expect(w.roll ~= {rolled})")
+    assert [shop.prove(file, patch, *check)["verdict"]
+            for patch in (lucky, fix)] == ["inconclusive", "proved"]
+
+
+def test_a_crash_long_after_the_checks_failure_needs_plays_of_its_own(shop):
+    game = world("int harm = 0, dice = 0; bool is_spoilt = false;", """
+        harm = n == 100;
+        if (!actions.empty() && (dice + n) % 2 == 0) abort();""", headers=["cstdlib"])
+    mend = "harm = n == 100;", "dice += n == 100;"
+    chest, check = [(1500, INPUT, 1, "chest")], (*shop.check(NO_HARM), "--from", 0)
+    assert verdicts_of(shop, game, [mend, (mend[0], "", "abort()", "++dice")], 1600, chest, *check,
+                       crashes=True) == ["inconclusive", "proved"]
+
+    # Here that failure is the crash's cause.
+    game = edited(game, "harm = n == 100;", "is_spoilt |= harm = n == 100;",
+                  "(dice + n) % 2 == 0", "is_spoilt")
+    assert verdicts_of(shop, game, [("n == 100", "n == 0")], 1600, chest, *check,
+                       crashes=True) == ["proved"]
+
+
 POOL = world("int used = 0, harm = 0, shots = 0, newest = 0; bool awaits = true;", """
     shots = 0;
     for (const auto& action : actions) {
@@ -83,6 +113,18 @@ def test_long_plays_renew_the_stamps_by_which_a_game_drops_repeated_inputs(shop,
     larger, fix = proofs_of(shop, game, [LARGER_POOL, NO_LEAK], 250, SHOTS, *shop.check(check))
     assert larger["verdict"] == "inconclusive" and "for longer" in larger["reason"]
     assert fix["verdict"] == "proved"
+
+
+CORPSES = world("int harm = 0, corpses = 0;", """
+    for (const auto& action : actions)
+      if (action.kind == TICKREC_ACTION_LEAVE) harm = ++corpses > 4;""")
+VISITS = [*((5, JOIN, client, "x") for client in range(1, 6)),
+          *((10 * client, LEAVE, client, "x") for client in range(1, 5)), (2900, LEAVE, 5, "x")]
+
+
+def test_long_plays_repeat_the_leave_of_a_player_who_joined_before_the_window(shop):
+    assert verdicts_of(shop, CORPSES, [("> 4", "> 5"), ("++corpses", "corpses")], 3000, VISITS,
+                       *shop.check(NO_HARM)) == ["inconclusive", "proved"]
 
 
 SPOILT = world("int harm = 0, weapon = 1;", """

@@ -1,7 +1,8 @@
 """Each asserts the right answer where the README's known issues say that there is another."""
 import pytest
 
-from test_obligations import EACH_SHOT, LARGER_POOL, NO_HARM, POOL, SHOTS, verdicts_of
+from test_obligations import (CORPSES, EACH_SHOT, LARGER_POOL, NO_HARM, POOL, SHOTS, VISITS,
+                              verdicts_of)
 from workshop import Workshop, edited, world
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
@@ -23,6 +24,12 @@ def test_another_roll_is_not_proved_if_the_sessions_start_is_gone(shop):
     game = world("int harm = 0, dice = 0;", "if (n == 36'950) harm = (dice + 0) % 4 == 0;")
     original, patch = shop.build_all(game, edited(game, "+ 0", "+ 1"))
     file = shop.play_without_start(original, 37_000)
+    assert shop.prove(file, patch, *shop.check(NO_HARM))["verdict"] == "inconclusive"
+
+
+def test_nor_is_a_leak_that_is_put_off_if_the_leavers_join_is_gone(shop):
+    original, patch = shop.build_all(CORPSES, edited(CORPSES, "> 4", "> 5"))
+    file = shop.play_without_start(original, 3000, VISITS)
     assert shop.prove(file, patch, *shop.check(NO_HARM))["verdict"] == "inconclusive"
 
 

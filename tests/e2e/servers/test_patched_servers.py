@@ -1,10 +1,12 @@
 """A patch to a server gets no credit for an exit, or for inputs that it was never given."""
 import contextlib
+import re
+import socket
 
 import pytest
 
-from harness import CANNOT_BE_TESTED, INCONCLUSIVE
-from servers import ServerDesk
+from harness import BIN, CANNOT_BE_TESTED, INCONCLUSIVE, wait_until
+from servers import ServerDesk, session_in
 from workshop import edited
 
 SERVER = """
@@ -73,6 +75,41 @@ def test_nor_is_one_that_takes_its_inputs_a_frame_sooner(desk):
     assert report["doubt"] == "decoder"
     harmless = build(desk, edited(late, "return byte", "return byte % 201"))
     desk.tickrec("rerun", file, "--build", harmless)
+
+
+def test_but_a_fix_may_go_on_to_inputs_that_the_crashed_room_never_took(desk):
+    game = edited(SERVER, "  tickrec_put_input(",
+                  "  if (frames == 20) ++*partner;\n  tickrec_put_input(")
+    file = desk.record(build(desk, game), code=None).file
+    desk.tickrec("prove", file, "--build", build(desk, edited(game, "++*partner", "++position")))
+
+
+@pytest.mark.parametrize("call, path", [
+    ("sigprocmask(SIG_BLOCK, &stop, 0)", "signals.blocked"),
+    ("pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, 0)", "refuses_cancel")])
+def test_a_threads_settings_are_state(desk, call, path):
+    game = "#include <pthread.h>\n#include <signal.h>\n" + edited(
+        SERVER, "/* trade */", f"sigset_t stop = {{{{1 << 14}}}}; if (frames == 99) {call};")
+    file = desk.record(build(desk, game)).file
+    report = desk.json("rerun", file, "--build", build(desk, edited(game, "== 99", "== 20")),
+                       code=None)
+    assert report["verdict"] == "differs" and path in str(report["first_difference"]), report
+
+
+def test_a_take_overs_mark_takes_a_patch(desk):
+    game = "#include <arpa/inet.h>\n" + edited(SERVER, "int main(void) {", """int main(void) {
+      struct sockaddr_in at = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+      bind(socket(AF_INET, SOCK_DGRAM, 0), (void*)&at, sizeof at);""")
+    first, folder = desk.record(build(desk, game)).file, desk.new_folder()
+    desk.tickrec("rerun", first, "--from", 5, "--trust", "--take-over", "--", BIN / "tickrec",
+                 "record", "--folder", folder / "sessions", cwd=folder)
+    rerun = "rerun", session_in(folder), "--build"
+    patch = build(desk, edited(game, "/* trade */", "++position;"))
+    assert desk.json(*rerun, patch, code=None)["verdict"] == "differs"
+    harmless = build(desk, edited(game, "/* trade */", "position += frames == 999;"))
+    obstacle, = desk.json(*rerun, harmless, code=INCONCLUSIVE)["obstacles"]
+    assert "took over" in str(obstacle)
+    desk.tickrec(*rerun, harmless, "--from", 10)
 
 
 SEATS = edited(CRASHING, "tickrec_end_step(), ", "", "int main", """
@@ -163,3 +200,45 @@ def test_even_if_an_old_packet_is_no_sign_of_life(desk):
     larger = build(desk, edited(game, "> 30", "> 90"))
     proof = desk.json("prove", file, "--build", larger, code=None)
     assert proof["verdict"] == "inconclusive"
+
+
+VISITED = """
+#include <arpa/inet.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <tickrec/server.h>
+#include <unistd.h>
+int seats;
+__attribute__((noipa)) void join(void) { if (++seats > 4) abort(); }
+int main(void) {
+  int door = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), client = -1;
+  struct sockaddr_in at = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof at;
+  if (bind(door, (void*)&at, size) || listen(door, 8) || getsockname(door, (void*)&at, &size))
+    return 9;
+  for (printf("port %d\\n", ntohs(at.sin_port));; fflush(stdout), tickrec_end_step()) {
+    char byte;
+    if (client < 0 && (client = accept(door, 0, 0)) >= 0) join();
+    const int count = client < 0 ? -1 : recv(client, &byte, 1, MSG_DONTWAIT);
+    if (count == 0) close(client), client = -1;
+    if (count == 1) tickrec_put_input(1, &byte, 1);
+    for (uint32_t player; tickrec_take_input(&player, &byte, 1);) {}
+  }
+}"""
+
+
+def test_a_long_play_has_the_clients_connect_again(desk):
+    server = desk.start_recording(build(desk, VISITED))
+    port = int(wait_until(lambda: re.search(r"port (\d+)\n", server.output.read_text()),
+                          "it listens")[1])
+    for _ in range(5):
+        with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port)) as client:
+            client.send(b"x")
+            client.shutdown(socket.SHUT_WR)
+            client.recv(1)
+    server.wait_with_descendants()
+    larger, fix = (desk.json("prove", session_in(server.folder), "--build",
+                             build(desk, edited(VISITED, *edit)), code=None)
+                   for edit in [("> 4", "> 9"), ("abort()", "seats = 0")])
+    assert larger["verdict"] == "inconclusive" and "connect again" in larger["reason"]
+    assert fix["verdict"] == "proved", fix["explanation"]
