@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "tickrec/game.h"
+
 namespace tickrec::client_views {
 namespace {
 
@@ -186,7 +188,7 @@ void match_screen(const Frames& frames, Step step, ClientView& view) {
 }
 
 void match_messages(const Frames& frames, Step step, std::span<const SentMessage> messages,
-                    Patience patience, ClientView& view) {
+                    Patience patience, bool joins_later, ClientView& view) {
   struct Arrival {
     Step on_screen;  // From the frame before.
     Step shown;      // By the frame in which it came.
@@ -206,7 +208,8 @@ void match_messages(const Frames& frames, Step step, std::span<const SentMessage
     const format::Digest digest = *genuine.insert(format::digest_of(sent.data)).first;
     const auto arrival = received.lower_bound(digest);
     if (arrival == received.end() || arrival->first != digest) {
-      message.fate = would_know ? Fate::kLost : Fate::kUnknown;
+      message.fate =
+          would_know && (sent.client != 0 || !joins_later) ? Fate::kLost : Fate::kUnknown;
       continue;
     }
     message.received_seeing = arrival->second.shown;
@@ -228,6 +231,7 @@ void Matcher::add(const StepRecord& record) {
   if (!logged_.insert(record.step).second) return;
   for (const Action& action : unpack_actions(record.actions)) {
     if (action.client == 0) continue;
+    if (action.kind == TICKREC_ACTION_JOIN) clients_[action.client].joins.insert(record.step);
     clients_[action.client].applied[record.step].push_back(
         {action.sequence, format::digest_of(action.data)});
   }
@@ -244,7 +248,10 @@ std::vector<ClientView> Matcher::views(Step step,
     const bool took_part = view.frames > 0 || view.jumped || client.applied.contains(step);
     if (!took_part && !addressed && !client.is_included) continue;
     match_inputs(client, step, view);
-    if (messages) match_messages(client.frames, step, *messages, patience_, view);
+    // It may draw frames while it loads, before messages to everybody are sent to it.
+    const bool joins_later = !client.joins.empty() && *client.joins.begin() > step &&
+                             client.applied.begin()->first > step;
+    if (messages) match_messages(client.frames, step, *messages, patience_, joins_later, view);
     views.push_back(std::move(view));
   }
   return views;

@@ -89,6 +89,7 @@ class Matcher {
   struct Client {
     Frames frames;
     std::map<Step, std::vector<format::SentInput>> applied;
+    std::set<Step> joins;
     bool is_included = false;
   };
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <random>
 
+#include "tickrec/game.h"
+
 namespace tickrec::client_views {
 namespace {
 
@@ -80,6 +82,22 @@ TEST(Matcher, CallsNoInputLostThatMayHaveBeenAppliedBeforeTheLogThatItHas) {
     const ClientView view = play.view(200);
     EXPECT_EQ(view.sent.size(), 151);
     EXPECT_EQ(std::ranges::count(view.sent, Fate::kLost, &Input::fate), 0);
+  }
+}
+
+TEST(Matcher, AMessageToEverybodyIsNotLostToAClientThatJoinsLater) {
+  for (const uint64_t joins_at : {90, 130}) {
+    Matcher matcher(30);
+    for (uint64_t step = 0; step < kSteps; ++step) {
+      const format::Frame frame{.number = step, .shown = Step(step < 130 ? 0 : step)};
+      matcher.add(format::FrameBatch{kClient, format::encode_frames({&frame, 1})});
+      StepRecord record{.step = Step(step)};
+      if (step == joins_at) append_action(record.actions, {TICKREC_ACTION_JOIN, kClient, 0, ""});
+      matcher.add(record);
+    }
+    const std::vector<SentMessage> messages{{0, "news"}};
+    EXPECT_EQ(matcher.views(Step(95), messages).at(0).messages.at(0).fate,
+              joins_at < 95 ? Fate::kLost : Fate::kUnknown);
   }
 }
 
