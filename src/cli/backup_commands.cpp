@@ -61,11 +61,14 @@ struct Chosen {
 // A filter chooses which marks enter the backup. Those that are in it are kept up to date anyway.
 Chosen choose(Context& context, const MarkChoice& choice, const BackupFolder& folder) {
   Chosen chosen;
+  // Those that are silent for the list may be back a moment later.
+  const bool could_hide_before = rerun::SilentRecorders(cluster_of(context)).could_hide_a_mark();
   protocol::SearchMarks::Reply found = search_marks(context, choice.filter());
   warn_of_silence(found.silent_recorders());
   chosen.is_confirmed = found.as_of().confirmed();
-  chosen.may_lack_marks = found.silent_recorders() > 0 &&
-                          rerun::SilentRecorders(cluster_of(context)).could_hide_a_mark();
+  chosen.may_lack_marks =
+      found.silent_recorders() > 0 &&
+      (could_hide_before || rerun::SilentRecorders(cluster_of(context)).could_hide_a_mark());
   for (const protocol::MarkSummary& summary : found.marks()) {
     const MarkId mark(summary.mark().id());
     chosen.marks.insert(mark);
