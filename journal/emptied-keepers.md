@@ -32,6 +32,15 @@ The manual's set-up already gives a gateway a folder, so there is no new step.
 | Hide restored backups from the gateway | Any recorder's list of the same ledger's keepers replaces the note's |
 | Admit a server at an address that has lapsed | The gateway vouches for a noted address only if no keeper has answered in its first 3 s |
 
+## The recorder's note
+
+The argument [below](#what-is-left) takes an emptied recorder to have lost all that it had. But it usually loses only its data disk, to a replacement, a wipe or a missing mount, and the manual's set-up has its `cache` on the system disk.
+So a recorder notes the keepers there. With an empty data folder it founds no ledger until each of them has answered, or an operator rebuilds. That needs no new step, and `known-1-emptied-recorders-confirm` now passes.
+
+The note counts only with the same key, address, `gateways` and `recorders`, or a machine that is reused for a drill would call the live keepers. None is kept until the cluster is in use, so a set-up can be started again.
+The price: a used cluster that is wiped, and started with the same key and settings but without one of its keepers, waits for `tickrec rebuild`.
+While they wait, a revoked token still works, and `rerun` says that there is no such mark if only silent recorders have it.
+
 ## Options
 
 These were argued, and not built.
@@ -58,7 +67,7 @@ These were argued, and not built.
 
 ## What is left
 
-Emptied recorders still found a ledger if all their seeds are among them, no survivor answers, and each gateway that they reach has lost its folder too, or has none, and has heard no survivor.
+Emptied recorders that have lost their caches too still found a ledger if all their seeds are among them, no survivor answers, and each gateway that they reach has lost its folder too, or has none, and has heard no survivor.
 
 No design without a new set-up step can stop that. Take a cluster that is really new, with the same settings, in which the silent machines were never started.
 Every server that answers has the same disk and settings in both, and gets the same messages. So it does the same in both, and the new cluster must found a ledger.
@@ -71,5 +80,5 @@ A gateway that knows of the old one takes no answer from theirs, and disputes it
 If the old one ranks higher, the gateway ends theirs after 10 s, unless it has found every disk emptied.
 Its marks, edits and releases then go to the old ledger, unless all its keepers crash first. If no survivor has a copy of that ledger, the rebuild starts from the new one's, and empties its bin as any rebuild does.
 
-**Test.** `Founding*`, `NoteFiles.*`, `Keepers.EmptiedOnesFoundNoLedgerWhileASeedIsSilent` and the one after it, `Membership.ALedgerThatIsOutrankedConfirmsNothingToWhoeverKnowsThat`,
+**Test.** `Founding*`, `EmptiedFolders.*`, `test_emptied_recorders_wait_for_keepers_that_only_their_caches_name`, `NoteFiles.*`, `Keepers.EmptiedOnesFoundNoLedgerWhileASeedIsSilent` and the one after it, `Membership.ALedgerThatIsOutrankedConfirmsNothingToWhoeverKnowsThat`,
 and `test_emptied_recorders_wait_for_a_survivor_that_only_a_gateways_disk_names`.

@@ -8,5 +8,6 @@ Kind: hang. State: open.
 **Cause.** That one may be [a survivor](../emptied-keepers.md) of an older cluster.
 
 **Fix.** None is safe. `tickrec rebuild` ends the wait.
+A second model asked whether [a recorder's note](../emptied-keepers.md#the-recorders-note) could end it, since a new recorder has none. It cannot: nor has a machine that was installed afresh.
 
 **Test.** Expected to fail: `EarlyMoments.DISABLED_ANewClusterGetsALedgerThoughOneOfItsSeedsNeverStarts`.

@@ -7,6 +7,7 @@ Kind: wrong answer. State: open.
 
 **Cause.** [Only a Bloom filter is left](../what-outlives-the-ledger.md#purges-once-their-rows-are-forgotten) of purges before the last million. It can be wrong, so it may not destroy a mark.
 
-**Fix.** None was tried in this round. Purges could be kept on the keepers' disks.
+**Fix.** None was tried. Purges could be kept on the keepers' disks, but snapshots, checksums and the judge all take the table from memory, so that is a new store under the ledger.
+It takes a disk from before the last million purges, or a full ledger. The mark comes back only into the bin, and nothing is lost.
 
 **Test.** Expected to fail: `ForgottenPurge.DISABLED_DoesNotComeBackFromAnOldDisk`.

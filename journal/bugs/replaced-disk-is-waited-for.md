@@ -8,5 +8,6 @@ Kind: hang. State: open.
 **Cause.** [A saved mark can look the same](recorders-left-unasked.md).
 
 **Fix.** None is safe. `tickrec drain ID --lost` ends the wait.
+A second model agreed: an empty folder at that address may be a mount point whose disk will return, and to forget it would call a saved mark lost.
 
 **Test.** Expected to fail: `EarlyMoments.DISABLED_NoGatewayWaitsForAReplacedDiskThatHadAnUnsavedPress`.

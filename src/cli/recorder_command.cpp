@@ -56,6 +56,7 @@ struct RunRecorder {
          .seeds = settings.recorders,
          .data = settings.data,
          .uplinks_cache = protocol::uplinks_cache(settings.cache),
+         .notes = settings.cache / "recorders",
          .budget_bytes = settings.budget_bytes,
          .mark_share = settings.mark_share,
          .start_share = settings.start_share,

@@ -45,7 +45,8 @@ Answer answer_to(Judging judging) {
   if (request.empty() || judging.answer.refusal() == Answer::UPGRADING)
     return std::move(judging.answer);
   // Nothing else bounds what refusals take, and they would in the end leave marks no room.
-  if (judging.context.is_overfull && judging.answer.refusal() != Answer::NONE) {
+  if ((judging.context.is_overfull || judging.context.is_on_reserve) &&
+      judging.answer.refusal() != Answer::NONE) {
     judging.answer.set_forgotten(true);
   } else {
     judging.rows.put(row_key(kAnswerRows, request), judging.answer);

@@ -37,6 +37,12 @@ Stamp Judging::stamp() const {
 }
 
 bool require_room(Judging& judging) {
+  if (judging.context.is_on_reserve) {
+    judging.refuse(Answer::FULL,
+                   "nothing was changed: the disk of one of the ledger's keepers is full, and has "
+                   "room only for releases; free some, and see 'tickrec status'");
+    return false;
+  }
   if (!judging.context.is_full) return true;
   judging.refuse(Answer::FULL,
                  "nothing was changed: the ledger is full; purge some marks with 'tickrec release "

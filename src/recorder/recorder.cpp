@@ -13,6 +13,7 @@
 #include "recorder/directory/directory.hpp"
 #include "recorder/disk/data_disk.hpp"
 #include "recorder/member/enroller.hpp"
+#include "recorder/member/keepers_note.hpp"
 #include "recorder/member/member.hpp"
 #include "recorder/repair/bin_thinner.hpp"
 #include "recorder/repair/borrower.hpp"
@@ -200,6 +201,7 @@ class Recorder::Service {
   }
 
   os::Task<> open() {
+    keepers_note_.reset();
     member_.reset();
     co_await identity_.save();
     const os::Address saved_home = identity_.home();
@@ -212,10 +214,13 @@ class Recorder::Service {
                           [this] {
                             const std::vector<os::Address>& reported_to = reporters_->gateways();
                             return reported_to.empty() ? options_.gateways : reported_to;
-                          }};
+                          },
+                          [this] { return keepers_note_->recalled(); }};
     member_.emplace(data_host_, options_, gatekeeper_, identity_, info_, *store_,
                     std::move(others));
     co_await member_->open();
+    keepers_note_.emplace(host_, options_, gatekeeper_.authority(), info_.address(),
+                          member_->standing());
     if (identity_.home() != saved_home) co_await identity_.save();
   }
 
@@ -589,6 +594,7 @@ class Recorder::Service {
   std::optional<Reporters> reporters_;
   std::optional<Directory> directory_;
   std::optional<Member> member_;
+  std::optional<KeepersNote> keepers_note_;
   google::protobuf::RepeatedPtrField<Bytes> diverged_builds_;  // As a gateway last said.
   std::optional<Borrower> borrower_;
   std::optional<BinThinner> bin_thinner_;

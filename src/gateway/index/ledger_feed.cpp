@@ -31,7 +31,7 @@ std::vector<Bytes> followed_rows() {
 
 }  // namespace
 
-LedgerFeed::LedgerFeed(os::Host& host, Index& index, NoteFile note_file)
+LedgerFeed::LedgerFeed(os::Host& host, Index& index, ledger::NoteFile note_file)
     : host_(host),
       index_(index),
       client_(host, [this] { return seeds(); }),
@@ -51,7 +51,7 @@ LedgerFeed::LedgerFeed(os::Host& host, Index& index, NoteFile note_file)
 }
 
 // The gateway then treats emptied recorders as one does that has only been cut off.
-void LedgerFeed::recall(LedgerNote note) {
+void LedgerFeed::recall(ledger::LedgerNote note) {
   // Any recorder's word of the same ledger counts for more, since backups may have been restored.
   note.mutable_keepers()->set_since(note.keepers().lineage().rebuilt_after());
   client_.learn(note.keepers());
@@ -70,8 +70,8 @@ void LedgerFeed::recall_revocations() {
   recalled_.Clear();
 }
 
-LedgerNote LedgerFeed::make_note() const {
-  LedgerNote note;
+ledger::LedgerNote LedgerFeed::make_note() const {
+  ledger::LedgerNote note;
   if (keepers().established()) *note.mutable_keepers() = keepers();
   *note.mutable_witnesses() = witnesses().recorders();
   note.mutable_revoked_tokens()->Add(index_.revoked_tokens().begin(),
@@ -86,7 +86,7 @@ LedgerNote LedgerFeed::make_note() const {
 
 os::Task<> LedgerFeed::keep_noting() {
   for (Bytes noted = make_note().SerializeAsString();;) {
-    const LedgerNote note = make_note();
+    const ledger::LedgerNote note = make_note();
     bool has_written = false;
     if (note.SerializeAsString() != noted) has_written = co_await note_file_.write(note);
     if (has_written) {

@@ -1,10 +1,10 @@
 #pragma once
 
 #include "gateway/index/index.hpp"
-#include "gateway/index/note_file.hpp"
 #include "gateway/index/recent_versions.hpp"
 #include "ledger/follower.hpp"
 #include "ledger/hand_over.hpp"
+#include "ledger/note_file.hpp"
 
 namespace tickrec::gateway {
 
@@ -13,7 +13,7 @@ namespace tickrec::gateway {
 class LedgerFeed {
  public:
   // It starts from what `note_file` says, and keeps that up to date.
-  LedgerFeed(os::Host& host, Index& index, NoteFile note_file);
+  LedgerFeed(os::Host& host, Index& index, ledger::NoteFile note_file);
 
   // Returns once the index has every change that was acknowledged before the call. Throws
   // kUnavailable, with the reason.
@@ -67,8 +67,8 @@ class LedgerFeed {
   ledger::Follower::Owner as_owner();
   bool hears_every_witness() const;
   bool may_have_replaced_noted(const ledger::Keepers& others) const;
-  void recall(LedgerNote note);
-  LedgerNote make_note() const;
+  void recall(ledger::LedgerNote note);
+  ledger::LedgerNote make_note() const;
   os::Task<> keep_noting();
   void hand_over_lost_rows();
   os::Task<> hand_over_edits(ledger::HandOver edits);
@@ -85,8 +85,8 @@ class LedgerFeed {
   ledger::Client client_;
   ledger::Follower follower_;
   ledger::Lineage loaded_lineage_;  // The last that was, even before a restart.
-  NoteFile note_file_;
-  LedgerNote recalled_;
+  ledger::NoteFile note_file_;
+  ledger::LedgerNote recalled_;
   const os::Time started_;
   std::set<os::Address> recalled_witnesses_;  // Until a ledger has been loaded.
   size_t edits_under_way_ = 0;                // Hand-overs of them.

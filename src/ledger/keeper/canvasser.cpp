@@ -109,6 +109,7 @@ void Canvasser::note(const Canvass::Reply& reply) {
   if (reply.agreed()) contact.agreed = contact.heard;
   contact.unix_ms = reply.known().unix_ms();
   contact.room_bytes = reply.room_bytes();
+  contact.is_on_reserve = reply.on_reserve();
 }
 
 os::Time Canvasser::last_agreed(const Bytes& recorder_id) const {
@@ -138,6 +139,13 @@ bool Canvasser::is_too_small(uint64_t room_bytes) const {
 bool Canvasser::is_too_small(const protocol::RecorderInfo& keeper) const {
   const auto contact = contacts_.find(keeper.id());
   return contact != contacts_.end() && is_too_small(contact->second.room_bytes);
+}
+
+bool Canvasser::needs_a_reserve() const {
+  const size_t seats = replica_.head().keepers().seats_size();
+  const size_t on_reserve = std::ranges::count_if(
+      contacts_, [](const auto& contact) { return contact.second.is_on_reserve; });
+  return on_reserve > seats - quorum_of(seats);
 }
 
 uint64_t Canvasser::room_bytes() const {

@@ -35,6 +35,8 @@ class Canvasser {
   int64_t agreed_unix_ms(int64_t expected) const;
   // The least of the keepers'.
   uint64_t room_bytes() const;
+  // Whether every quorum has a keeper whose disk is full.
+  bool needs_a_reserve() const;
   // With so little room, a keeper would soon make the ledger full, though most have far more.
   bool is_too_small(uint64_t room_bytes) const;
   bool is_too_small(const protocol::RecorderInfo& keeper) const;
@@ -46,6 +48,7 @@ class Canvasser {
     os::Time agreed = os::Time::min();
     int64_t unix_ms = 0;
     uint64_t room_bytes = 0;
+    bool is_on_reserve = false;
   };
 
   os::Task<> ask(std::shared_ptr<Round> round, int seat);

@@ -116,11 +116,12 @@ os::Task<> Keeper::found() {
     lineage.set_attempt(client_.keepers().lineage().attempt() + 1);
   // A ledger may have come before it under this key, whose versions must not pass for its own.
   const uint64_t now_ms = std::max<int64_t>(host_.loop.unix_ms(), 0);
-  co_await start_lineage(std::move(lineage), std::max(replica_.entry() + 1, now_ms));
+  co_await start_lineage(std::move(lineage), std::max(replica_.entry() + 1, now_ms),
+                         host_.loop.unix_ms());
   log::info("founded the ledger");
 }
 
-os::Task<> Keeper::rebuild(Lineage replaced) {
+os::Task<> Keeper::rebuild(Lineage replaced, int64_t agreed_unix_ms) {
   if (client_.keepers().lineage().rebuilds() > replaced.rebuilds()) {
     if (last_replaced_ != replaced) fail(Cause::kRefused, "the ledger has been rebuilt meanwhile");
     co_return co_await storage_.sync();
@@ -133,16 +134,16 @@ os::Task<> Keeper::rebuild(Lineage replaced) {
   lineage.set_rebuild(host_.random());
   lineage.set_rebuilt_after(first_entry - 1);
   last_replaced_ = std::move(replaced);
-  co_await start_lineage(std::move(lineage), first_entry);
+  co_await start_lineage(std::move(lineage), first_entry, agreed_unix_ms);
   log::warning("rebuilt the ledger", "rows", storage_.rows().cells().size());
 }
 
-os::Task<> Keeper::start_lineage(Lineage lineage, uint64_t first_entry) {
+os::Task<> Keeper::start_lineage(Lineage lineage, uint64_t first_entry, int64_t unix_ms) {
   Entry first;
   Head& head = *first.mutable_head();
   head.mutable_clock()->set_entry(first_entry);
   head.mutable_clock()->set_time_ms(storage_.head().clock().time_ms());
-  head.mutable_clock()->set_unix_ms(host_.loop.unix_ms());
+  head.mutable_clock()->set_unix_ms(unix_ms);
   head.set_previous(storage_.head().hash());
   head.set_rows_sum(storage_.rows().sum());
   Keepers& keepers = *head.mutable_keepers();

@@ -29,7 +29,7 @@ class Keeper {
   // Both make this the only keeper of a new lineage, which then recruits others. A rebuild keeps
   // the rows that are here, and throws kRefused if `replaced` has been superseded by another's.
   os::Task<> found();
-  os::Task<> rebuild(Lineage replaced);
+  os::Task<> rebuild(Lineage replaced, int64_t agreed_unix_ms);
 
   Whereabouts whereabouts() const { return voter_.whereabouts(); }
   // The head that a rebuild here would go on from. A vote may have been acknowledged, so it counts.
@@ -38,7 +38,7 @@ class Keeper {
   os::Task<> sync() { return storage_.sync(); }
 
  private:
-  os::Task<> start_lineage(Lineage lineage, uint64_t first_entry);
+  os::Task<> start_lineage(Lineage lineage, uint64_t first_entry, int64_t unix_ms);
   os::Task<> keep_house();
   bool has_spare_rows() const;
   void rescue_superseded_rows();

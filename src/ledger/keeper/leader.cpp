@@ -155,7 +155,10 @@ os::Task<bool> Leader::settle(const Batch& batch, Recruiter& recruiter) {
   const bool ticks = host_.loop.now() >= next_tick_;
   if (replica_.head().hash() != last_made_) steady_since_ = replica_.entry() + 1;
   const Entry entry = make_entry(batch, recruiter, ticks);
-  if (!ticks && entry.rows().empty() &&
+  // Entries that only note the time would use up the room that is kept for releases.
+  const bool notes_time =
+      ticks && (replica_.head().hash() != last_made_ || !canvasser_.needs_a_reserve());
+  if (!notes_time && entry.rows().empty() &&
       entry.head().keepers().since() == replica_.head().keepers().since()) {
     const Canvasser::Result result = co_await canvass(Canvass::HEARTBEAT, given_up_by_first(batch));
     co_return result.agreed;
@@ -173,7 +176,9 @@ Entry Leader::make_entry(const Batch& batch, const Recruiter& recruiter, bool ti
   *head.mutable_keepers() = replica_.head().keepers();
   protocol::LedgerClock& clock = *head.mutable_clock() = replica_.clock();
   clock.set_entry(replica_.entry() + 1);
-  clock.set_unix_ms(canvasser_.agreed_unix_ms(clock.unix_ms()));
+  // One calendar is no agreement, so a keeper that is alone after a rebuild counts on.
+  if (head.keepers().seats_size() > 1 || fewest_keepers(copies_) == 1)
+    clock.set_unix_ms(canvasser_.agreed_unix_ms(clock.unix_ms()));
   // Every recorder stores each new value, so there are few.
   if (head.keepers().established() && clock.time_ms() / 5 * 4 > head.keepers().age_ms())
     head.mutable_keepers()->set_age_ms(clock.time_ms());
@@ -189,6 +194,7 @@ Entry Leader::make_entry(const Batch& batch, const Recruiter& recruiter, bool ti
       .steady_since = steady_since_,
       .is_full = replica_.rows().bytes() > canvasser_.room_bytes(),
       .is_overfull = replica_.rows().bytes() / 2 > canvasser_.room_bytes(),
+      .is_on_reserve = canvasser_.needs_a_reserve(),
       .origin = head.keepers().lineage().origin(),
       .is_in_use = head.keepers().in_use(),
       .ends_kept = options_.ends_kept};

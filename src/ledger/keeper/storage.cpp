@@ -192,6 +192,7 @@ os::Task<> Storage::keep_tidy() {
     if (files_.empty()) continue;
     const os::Outcome<> done = co_await os::attempt(tidy());
     if (!done) log::debug("could not tidy the ledger's files", "why", done.error().what());
+    found_no_room_ = !done && done.error().cause() == Cause::kDiskFull;
   }
 }
 

@@ -45,6 +45,8 @@ class Storage {
   const Vote* vote() const { return state_.has_vote() ? &state_.vote() : nullptr; }
   // It has every row as of its head.
   bool is_whole() const { return state_.has_head() && rows_.sum() == head().rows_sum(); }
+  // The disk has no room for another file, so the one that is being written is the last.
+  bool is_on_reserve() const { return found_no_room_ && !files_.contains(current_ + 1); }
 
  private:
   struct File {
@@ -79,6 +81,7 @@ class Storage {
   uint64_t all_bytes_ = 0;
   uint64_t scrubbed_ = 0;  // These two are files' numbers as well.
   uint64_t damaged_ = 0;
+  bool found_no_room_ = false;  // In the last tidying.
   uint64_t writes_ = 0;
   uint64_t synced_writes_ = 0;
   uint64_t awaited_writes_ = 0;

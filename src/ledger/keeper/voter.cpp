@@ -40,6 +40,7 @@ os::Task<Canvass::Reply> Voter::answer(Canvass request) {
 
   *reply.mutable_known() = whereabouts();
   reply.set_room_bytes(space_.room_bytes());
+  reply.set_on_reserve(storage_.is_on_reserve());
   reply.set_catching_up(replica_.is_catching_up());
   co_return reply;
 }

@@ -83,7 +83,7 @@ os::Task<Founder::Witnesses> Founder::find_witnesses() {
   // A folder from before there were ledgers has replaced nobody, and an upgrade may have dead
   // seeds.
   if (!standing_.stored().has_old_records()) {
-    for (os::Address& seed : others_.seeds()) witnesses.recorders.insert(std::move(seed));
+    for (os::Address& other : others_.witnesses()) witnesses.recorders.insert(std::move(other));
   }
   os::Group<os::Address, NameWitnesses::Reply> calls(host_.loop);
   for (const os::Address& gateway : others_.gateways())

@@ -7,14 +7,14 @@ namespace tickrec::recorder {
 
 // Looks for the ledger among the recorders that this one knows, and founds it if they all run this
 // program and have none. Empty disks may have replaced a ledger's keepers, so it never does without
-// the word of its seeds, and of the recorders that its gateways name. Two ledgers that are founded
-// apart become one when they meet.
+// the word of its witnesses, and of the recorders that its gateways name. Two ledgers that are
+// founded apart become one when they meet.
 class Founder {
  public:
   using Addresses = std::function<std::vector<os::Address>()>;
   struct Others {
     Addresses recorders;  // All that it knows of, with the seeds.
-    Addresses seeds;
+    Addresses witnesses;  // Its seeds, and the keepers that it knew before it lost its disk.
     Addresses gateways;
   };
 

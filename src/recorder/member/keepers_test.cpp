@@ -301,6 +301,83 @@ TEST_F(Keepers, EmptiedOnesFoundNoLedgerWhileASeedIsSilent) {
   expect_all_rows();
 }
 
+// Their machines keep their own disks, and lose only the data folders.
+struct EmptiedFolders : Keepers {
+  EmptiedFolders() {
+    for (int i = 0; i < 5; ++i) add_stopped().options.notes = "/cache";
+    for (Machine& machine : machines()) machine.start();
+    EXPECT_TRUE(has_keepers(5));
+    held_on(machines()[4]);
+    EXPECT_TRUE(write_row());
+    universe.run_for(20s);
+    for (Machine& machine : machines()) machine.crash();
+  }
+  void start_emptied(int count) {
+    for (int i = 0; i < count; ++i) {
+      std::erase_if(machines()[i].storage.names,
+                    [](const auto& name) { return os::Path(name.first).parent_path() == "/data"; });
+      machines()[i].start();
+    }
+  }
+  bool confirms_to_a_newcomer() {
+    ledger::Client newcomer(client.host(), [this] { return seeds; });
+    return static_cast<bool>(client.run(os::attempt(newcomer.read({}, 30s))));
+  }
+};
+
+TEST_F(EmptiedFolders, FoundNoLedgerWhileAFormerKeeperIsSilent) {
+  start_emptied(3);
+  EXPECT_FALSE(confirms_to_a_newcomer());
+  for (const int survivor : {3, 4}) machines()[survivor].start();
+  universe.run_for(5s);
+  rebuild(machines()[1]);
+  expect_all_rows();
+}
+
+TEST_F(EmptiedFolders, FoundOneOnceAllHaveAnswered) {
+  start_emptied(5);
+  EXPECT_TRUE(confirms_to_a_newcomer());
+}
+
+TEST_F(EmptiedFolders, AreANewClusterUnderOtherSettings) {
+  for (Machine& machine : machines()) machine.options.gateways = {"another:7400"};
+  start_emptied(3);
+  EXPECT_TRUE(confirms_to_a_newcomer());
+}
+
+TEST_F(Keepers, ARebuildDoesNotGoByItsKeepersOwnCalendar) {
+  start(3);
+  Machine& odd = machines()[0];
+  odd.process().calendar_error = 24h * 1100;
+  universe.run_for(10s);
+  for (const int lost : {1, 2}) machines()[lost].crash();
+  universe.run_for(10s);
+  ASSERT_TRUE(rebuild(odd).was_needed);
+  universe.run_for(20s);
+  const int64_t unix_ms = client.run(ledger.read({}, 30s)).clock().unix_ms();
+  EXPECT_LT(std::abs(unix_ms - client.host().loop.unix_ms()), 60'000);
+}
+
+TEST_F(Keepers, OneWhoseDiskIsKeptFullHasRoomForARelease) {
+  start(3);
+  const Keep mark = held_on(machines()[0]);
+  sim::Storage& full = machines()[1].storage;
+  // Another program takes whatever is freed.
+  const auto fill = [&] { full.capacity_bytes = std::min(full.capacity_bytes, full.used_bytes()); };
+  for (int i = 0; i < 300; ++i) {
+    fill();
+    write_row(200);
+  }
+  for (const os::Time end = universe.now() + 1h; universe.now() < end; universe.run_for(200ms))
+    fill();
+  release(mark);
+  for (Machine& machine : machines()) machine.lose_power();
+  full.capacity_bytes = UINT64_MAX / 2;
+  expect_all_rows();
+  universe.run_for(5s);
+  EXPECT_TRUE(write_row());
+}
+
 TEST_F(Keepers, ANewClusterDoesWithoutASeedOnAnOperatorsWord) {
   for (int i = 0; i < 4; ++i) add_stopped();
   for (int i = 1; i < 4; ++i) machines()[i].start();

@@ -121,9 +121,14 @@ os::Task<> Member::open_keeper() {
     log::error("could not read the ledger's files", "why", opened.error().what());
     co_await os::sleep(host_.loop, kSearchPeriod);
   }
-  founder_.emplace(host_, self_, options_.copies, standing_, client_, keeper_,
-                   Founder::Others{[this] { return with_seeds(others_.all()); },
-                                   [this] { return store_.neighbours.seeds(); }, others_.gateways});
+  const auto witnesses = [this] {
+    std::vector<os::Address> addresses = store_.neighbours.seeds();
+    std::ranges::move(others_.former_keepers(), std::back_inserter(addresses));
+    return addresses;
+  };
+  founder_.emplace(
+      host_, self_, options_.copies, standing_, client_, keeper_,
+      Founder::Others{[this] { return with_seeds(others_.all()); }, witnesses, others_.gateways});
   if (!standing_.is_fenced()) keeper_.start();
   keeper_opened_.notify();
 }
@@ -437,7 +442,7 @@ os::Task<ledger::Rebuild::Reply> Member::answer(Caller caller, ledger::Rebuild r
   require_unfenced();
   const auto order = format::parse<ledger::Rebuild::Order>(request.order(), "the order");
   if (order.recorder() != self_.id()) fail(Cause::kRefused, "the order is for another recorder");
-  co_await keeper_.rebuild(order.replaces());
+  co_await keeper_.rebuild(order.replaces(), gatekeeper_.now_unix_ms());
   tasks_.spawn(founder_->tell_all());
   co_return ledger::Rebuild::Reply();
 }

@@ -21,6 +21,7 @@ class Member {
     Addresses near;  // A few, to which it has connections.
     Addresses all;   // That it knows of, and that are not being drained.
     Addresses gateways;
+    Addresses former_keepers;  // If its data folder has been emptied.
   };
 
   // `store` must be open. All of these must outlive it. It may give `self` another id at any time.

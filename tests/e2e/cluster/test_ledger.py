@@ -132,6 +132,36 @@ def test_emptied_recorders_wait_for_a_survivor_that_only_a_gateways_disk_names(t
         cluster.close()
 
 
+def test_emptied_recorders_wait_for_keepers_that_only_their_caches_name(tmp_path):
+    cluster = Cluster(tmp_path / "cluster", recorders=3, gateways=1)
+    try:
+        cluster.start()
+        seeds = [*cluster.recorders]
+        survivors = [cluster.add("recorder").start() for _ in range(2)]
+        cluster.recorders += survivors
+        wait_for_keepers(cluster, 5)
+        mark = owned_mark(cluster)
+
+        def notes():
+            found = (cluster.folder / ".cache/tickrec/recorders").glob("*/ledger-note")
+            return sum(all(s.listen.encode() in n.read_bytes() for s in survivors) for n in found)
+        wait_until(lambda: notes() == 5, "each recorder has noted the keepers")
+        for server in (*cluster.gateways, *cluster.recorders):
+            server.kill()
+        for server in (*cluster.gateways, *seeds):
+            shutil.rmtree(server.data)
+            server.start()
+        waits = f'no ledger is founded while this recorder is silent" address={survivors[0].listen}'
+        wait_until(lambda: all(waits in r.log.read_text() for r in seeds), "they wait")
+        assert not keepers(cluster, with_quorum=True)
+
+        for survivor in survivors:
+            survivor.start()
+        wait_until(lambda: owner(cluster, mark) == "ana", "the edit is shown again")
+    finally:
+        cluster.close()
+
+
 def test_a_mistyped_id_is_known_to_change_nothing_while_a_recorder_is_silent(make_cluster):
     cluster = make_cluster(recorders=5, gateways=2)
     mark = owned_mark(cluster)

@@ -1,11 +1,11 @@
 #pragma once
 
-#include "gateway/index/ledger_note.pb.h"
+#include "ledger/ledger_note.pb.h"
 #include "os/host.hpp"
 
-namespace tickrec::gateway {
+namespace tickrec::ledger {
 
-// The file by which a gateway still knows of the ledger after a restart. A gateway must work
+// The file by which a server still knows of the ledger when nothing else tells it. It must work
 // without it, so nothing here throws: trouble is logged.
 class NoteFile {
  public:
@@ -28,4 +28,4 @@ class NoteFile {
   bool is_failing_ = false;
 };
 
-}  // namespace tickrec::gateway
+}  // namespace tickrec::ledger

@@ -1,11 +1,11 @@
-#include "gateway/index/note_file.hpp"
+#include "ledger/note_file.hpp"
 
 #include <xxhash.h>
 
 #include "base/log.hpp"
 #include "os/offload.hpp"
 
-namespace tickrec::gateway {
+namespace tickrec::ledger {
 namespace {
 
 constexpr const char* kName = "ledger-note";
@@ -73,4 +73,4 @@ os::Task<> NoteFile::replace(Bytes content) {
   co_await host_.disk.sync_folder(folder_);
 }
 
-}  // namespace tickrec::gateway
+}  // namespace tickrec::ledger

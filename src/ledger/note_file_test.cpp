@@ -1,11 +1,11 @@
-#include "gateway/index/note_file.hpp"
+#include "ledger/note_file.hpp"
 
 #include <gtest/gtest.h>
 
 #include "base/log.hpp"
 #include "sim/universe.hpp"
 
-namespace tickrec::gateway {
+namespace tickrec::ledger {
 namespace {
 
 struct NoteFiles : testing::Test {
@@ -53,4 +53,4 @@ TEST_F(NoteFiles, OutlastAWriteThatFails) {
 }
 
 }  // namespace
-}  // namespace tickrec::gateway
+}  // namespace tickrec::ledger
