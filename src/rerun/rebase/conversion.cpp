@@ -67,7 +67,6 @@ void watch_new_room(types::Side side, const Snapshot& recorded, const Occasion& 
 types::FirstValues learn_first_values(const Snapshot& recorded, const Occasion& occasion,
                                       const Snapshot* own) {
   types::NewFieldDefaults defaults(*recorded.program, *occasion.patched);
-  if (!defaults.has_anything_to_learn()) return {};
   bool is_first = true;
   watch_new_room(types::kPatched, recorded, occasion, [&](BytesView world, bool is_last) {
     if (std::exchange(is_first, false) || !defaults.has_seen_enough()) {

@@ -289,14 +289,10 @@ std::optional<Accepted> find_world(const Occasion& occasion,
   if (found && own) return hold_against_own(*std::move(found), *own, recorded, occasion, result);
   if (found && !has_start && occasion.recording.has_missed_steps() &&
       !occasion.trial.first_step_is_chosen) {
-    result.evidence.reset();
-    result.is_converted = false;
-    result.explanation += " But a recorder that may have the session's start cannot be heard.";
-    result.advice = fmt::format(
-        "Try again when `tickrec status` shows it up, or give --from {} to go by the recorded "
-        "world.",
-        recorded.step);
-    return std::nullopt;
+    fail(Cause::kUnavailable,
+         "a recorder that may have the session's start cannot be heard. Try again when `tickrec "
+         "status` shows it up, or give --from {} to go by the recorded world",
+         recorded.step);
   }
   if (!has_start || result.starts_spoilt) return found;
   if (own) {

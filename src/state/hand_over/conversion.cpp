@@ -237,7 +237,7 @@ class Converter {
   }
 
   void convert_array(const Match& match, const char* from, uint64_t to, Defaults defaults) {
-    const std::string key = std::exchange(array_, {});
+    const std::string key = key_of_array(std::exchange(array_, {}), match.patched());
     if (match.original().is_pool) return convert_pool(match, from, to);
     const Match& element = *match.element;
     const Defaults each = for_elements(match, defaults);

@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "base/error.hpp"
 #include "state/hand_over/first_values.hpp"
 #include "state/hand_over/survey.hpp"
 #include "state/types/elements.hpp"
@@ -53,14 +54,40 @@ class Walker {
       if (type.length() == match.patched().length()) visitor_.list(elements);
     } else if (type.kind == Kind::kOptional && match.element != nullptr) {
       visit_each({key, *match.element, address, elements_of(world_, type, address).count});
+    } else if (type.kind == Kind::kVariant) {
+      const Field* const held = alternative_of(world_, type, address);
+      for (const Match::Member& member : match.members) {
+        if (member.fields[kOriginal] == held)
+          visit_each({part_key(key, member.fields[later_], match.types[later_]), *member.match,
+                      address + held->offset, 1});
+      }
+    } else if (type.kind == Kind::kBits) {
+      const Elements bits = elements_of(world_, type, address);
+      if (bits.count > 0) visitor_.numbers({key, word_, bits.first, 1});
     } else if (type.is_pointer() || type.is_container()) {
       holders_[address] = &key;
+      if (type.kind == Kind::kDeque) visit_deque(key, match, address);
     }
+  }
+
+  // Its elements are regions of their own. They are a list too, if they are numbers in one block.
+  void visit_deque(const std::string& key, const Match& match, uint64_t address) {
+    if (match.element == nullptr || !match.element->same_bytes ||
+        !match.element->original().is_number())
+      return;
+    const Elements all = elements_of(world_, match.original(), address);
+    const uint64_t stride = match.element->size(kOriginal);
+    if (all.count > 1 && all.count <= deque_block_length(stride) &&
+        all.address(all.count - 1) == all.address(0) + (all.count - 1) * stride)
+      visitor_.list({part_key(key, nullptr), *match.element, all.address(0), all.count});
   }
 
   TypedWorld& world_;
   const Side later_;
   const FieldWalk::Visitor& visitor_;
+  // The first word of a vector<bool>.
+  const Type word_type_{.kind = Kind::kUint, .size = 8};
+  const Match word_{.types = {&word_type_, &word_type_}};
   std::set<std::string> names_;
   std::unordered_map<const void*, std::string> keys_;
   std::unordered_map<uint64_t, const std::string*> holders_;
@@ -83,8 +110,12 @@ void FieldWalk::walk(Side side, BytesView bytes, const Visitor& visitor) {
     if (region.match == nullptr || !world.has(region.address) || region.is_in_lua ||
         (region.global != nullptr && !globals.contains(region.global)))
       continue;
-    walker.visit_region(region,
-                        region.global != nullptr ? path_name(*globals.at(region.global)) : "");
+    try {
+      walker.visit_region(region,
+                          region.global != nullptr ? path_name(*globals.at(region.global)) : "");
+    } catch (const Error& error) {
+      if (error.cause() != Cause::kDamaged) throw;  // It was never constructed.
+    }
   }
 }
 

@@ -56,6 +56,23 @@ class Copier {
       copy_.resize(offset + block->size);
   }
 
+  bool gather_object(const Type& pointer, uint64_t address) {
+    const uint64_t target = pointer_at(world_, pointer, address);
+    if (target == 0 || pointer.element == nullptr || !objects_.insert(target).second) return true;
+    if (pointer.kind == Kind::kShared) {
+      // Its owners are counted after a vtable's address, and then its weak ones, plus one.
+      constexpr uint64_t kOnlyOwner = 0x1'0000'0001;
+      const uint64_t counts = world_.read(address + kWordBytes);
+      if (counts == 0 || world_.read(counts + kWordBytes) != kOnlyOwner) return false;
+      own(counts);
+    }
+    own(target);
+    const Run declared{pointer.element, target};
+    const Run object =
+        pointer.element->is_polymorphic ? world_.object_at(target).value_or(declared) : declared;
+    return object.type->alignment <= kBlockAlignment && gather(*object.type, object.address);
+  }
+
   // Finds the blocks that it owns. False if they could not be made again.
   bool gather(const Type& type, uint64_t address) {
     if (type.kind == Kind::kStruct) {
@@ -63,12 +80,8 @@ class Copier {
         return gather(*field.type, address + field.offset);
       });
     }
-    if (type.kind == Kind::kOwner) {
-      const uint64_t target = pointer_at(world_, type, address);
-      if (target == 0 || type.element == nullptr || blocks_.contains(target)) return true;
-      own(target);
-      return type.element->alignment <= kBlockAlignment && gather(*type.element, target);
-    }
+    if (type.kind == Kind::kOwner || type.kind == Kind::kShared)
+      return gather_object(type, address);
     const bool has_own_elements =
         type.kind == Kind::kArray || type.kind == Kind::kOptional || type.kind == Kind::kString ||
         type.kind == Kind::kBits ||
@@ -156,6 +169,7 @@ class Copier {
   const uint64_t heap_begin_;
   const uint64_t first_, size_;
   std::map<uint64_t, Owned> blocks_;  // By payload.
+  std::set<uint64_t> objects_;
   Bytes copy_;
 };
 
@@ -164,8 +178,9 @@ uint64_t heap_bytes_of(const FirstValue* value, const Type& type) {
   return kHeapPerCopiedByte * (value->bytes.size() - type.size);
 }
 
-uint64_t heap_bytes_in(const FirstValues& values, const Match& match, const std::string& key) {
+uint64_t heap_bytes_in(const FirstValues& values, const Match& match, const std::string& holder) {
   const Type& type = match.patched();
+  const std::string key = key_of_array(holder, type);
   if (match.same_bytes || !match.is_compatible) return 0;
   uint64_t bytes = 0;
   if (type.kind == Kind::kOptional) return heap_bytes_in(values, *match.element, key);
@@ -190,6 +205,12 @@ std::string key_of_field(const Type& holder, const Field& field) {
   std::string names;
   for (const Field& each : holder.fields) names += (names.empty() ? "" : ", ") + each.name;
   return fmt::format("[{}]::{}", names, field.name);
+}
+
+std::string key_of_array(const std::string& field, const Type& array) {
+  if (!field.empty() || array.kind != Kind::kArray) return field;
+  return fmt::format("{} of {} bytes [{}]", array.element->name, array.element->size,
+                     array.length());
 }
 
 std::string key_of_element(const std::string& array, uint64_t index) {

@@ -22,6 +22,8 @@ using FirstValues = std::map<std::string, FirstValue>;  // By key_of_field().
 // Such as "Enemy::armour". A lambda is known by all that it captures.
 std::string key_of_field(const Type& holder, const Field& field);
 
+// That of its field, or if it is in none, as an element of a vector is, one for its type.
+std::string key_of_array(const std::string& field, const Type& array);
 // Of an array's element. Its entry holds for the later elements too, up to the next entry.
 std::string key_of_element(const std::string& array, uint64_t index);
 // Null if nothing is known of it.

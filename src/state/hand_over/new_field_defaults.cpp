@@ -38,12 +38,6 @@ NewFieldDefaults::NewFieldDefaults(const Program& original, const Program& patch
   }
 }
 
-bool NewFieldDefaults::has_anything_to_learn() const {
-  return !unseen_.empty() || std::ranges::any_of(builds_.changes(), [](const auto& change) {
-    return change.match->must_move;
-  });
-}
-
 void NewFieldDefaults::look(BytesView bytes) {
   TypedWorld world(WorldView(builds_.program(kOurs), bytes));
   const Census census = survey(builds_, world, {});
@@ -130,12 +124,13 @@ void NewFieldDefaults::note_new_elements(TypedWorld& world, const Match& array, 
 
 // A slot is there before the game puts it to use, and between uses.
 void NewFieldDefaults::visit(TypedWorld& world, const Match& match, uint64_t address, bool is_slot,
-                             const std::string& key) {
+                             const std::string& holder) {
   const Type& type = match.original();
   if (match.same_bytes || !match.is_compatible || type.kind == Kind::kUnion) return;
   ++looks_;
   if (type.kind == Kind::kArray || type.kind == Kind::kOptional) {
-    if (is_longer(match) && !key.empty() && wants(key) &&
+    const std::string key = key_of_array(holder, type);
+    if (is_longer(match) && wants(key) &&
         !(is_slot && is_blank(type, world.bytes(address, type.size).data())))
       note_new_elements(world, match, address, key);
     const Elements elements = elements_of(world, type, address);

@@ -16,7 +16,6 @@ class NewFieldDefaults {
   // Both must outlive it.
   NewFieldDefaults(const Program& original, const Program& patched);
 
-  bool has_anything_to_learn() const;
   // At the room's world of each step in turn.
   void look(BytesView world);
   // Then at a world that has long been played. It counts for what the room never had, if all that
@@ -28,7 +27,7 @@ class NewFieldDefaults {
 
  private:
   void visit(TypedWorld& world, const Match& match, uint64_t address, bool is_slot,
-             const std::string& key);
+             const std::string& holder);
   void note_new_elements(TypedWorld& world, const Match& array, uint64_t address,
                          const std::string& key);
   void note_block(TypedWorld& world, const Region& region);

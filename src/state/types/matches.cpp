@@ -98,13 +98,15 @@ const Field* namesake_of(const Field& field, const Type& holder, const Type& oth
   return nullptr;
 }
 
+// A map's pair is none, since its key is no place.
 bool is_tuple(const Type& type) {
+  if (type.name.starts_with("pair<")) return !has_word(type.name, "const");
   return !type.fields.empty() && std::ranges::all_of(type.fields, [](const Field& field) {
     return field.declarer.starts_with("_Head_base<");
   });
 }
 
-// In their declared order. Their names are "_0", "_1" and so on.
+// In their declared order. Their names are "_0", "_1" and so on, or "first" and "second".
 std::vector<const Field*> elements_of_tuple(const Type& tuple) {
   std::vector<const Field*> elements;
   for (const Field& field : tuple.fields) elements.push_back(&field);
@@ -131,6 +133,22 @@ TuplePairing pair_tuples(const Type& original, const Type& patched) {
   };
   const auto [ours, theirs] = std::ranges::mismatch(lists[kOriginal], lists[kPatched], is_alike);
   if (ours == lists[kOriginal].end() || theirs == lists[kPatched].end()) return {};
+  const auto is_alike_or_wider = [&](const Field* one, const Field* other) {
+    return is_alike(one, other) ||
+           (one->type->is_number() && one->type->kind == other->type->kind &&
+            one->type->size < other->type->size);
+  };
+  const auto [rest, others] =
+      std::ranges::mismatch(lists[kOriginal], lists[kPatched], is_alike_or_wider);
+  auto next = lists[kPatched].begin();
+  const bool keeps_order = std::ranges::all_of(lists[kOriginal], [&](const Field* field) {
+    next =
+        std::find_if(next, lists[kPatched].end(), [&](auto one) { return is_alike(field, one); });
+    if (next == lists[kPatched].end()) return false;
+    ++next;
+    return true;
+  });
+  if (rest == lists[kOriginal].end() && !keeps_order) return {};
   TuplePairing pairing{.is_by_place = false};
   bool is_unique = true;
   for (const Field* field : lists[kOriginal]) {

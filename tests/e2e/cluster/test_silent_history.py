@@ -1,7 +1,7 @@
 """Recorders evict by themselves, so old steps may be left on one. Its silence is not their loss."""
 import pytest
 
-from harness import COULD_NOT_RUN, INCONCLUSIVE, OK, REFUSED, Cluster, wait_until
+from harness import COULD_NOT_RUN, OK, REFUSED, Cluster, wait_until
 from late_marks import SMALL, evict_start, late_mark_in
 from workshop import Workshop, edited, world
 
@@ -68,9 +68,8 @@ def test_nor_does_a_rebase(make_cluster, shop, tmp_path):
                "the ledger answers without it")
     rebase = ["rebase", mark, "-o", tmp_path / "new.tickrec",
               "--build", shop.build(edited(GAME, "int early", "int paint = 0, early"))]
-    report = cluster.json(*rebase, code=INCONCLUSIVE)
-    assert "cannot be heard" in report["reason"]
-    cluster.tickrec(*rebase, "--from", report["first_step"])
+    assert "start cannot be heard" in cluster.tickrec(*rebase, code=COULD_NOT_RUN).stderr
+    cluster.tickrec(*rebase, "--from", 34_900)
 
 
 def test_a_silent_recorder_that_never_had_the_session_changes_nothing(make_cluster, shop):
