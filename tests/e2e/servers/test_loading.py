@@ -122,3 +122,14 @@ def test_a_mark_of_0_2_0_differs_only_by_the_order_of_its_libraries(servers):
                            code=DIFFERS)["first_difference"]["fields"]
     assert (field["path"], str(field["original"]), str(field["patched"])) == ("roster", "12", "21")
     servers.tickrec("rerun", old, "--build", "server", "--ignore", "roster")
+
+
+@pytest.mark.parametrize("of_server", ["", "-Wl,--no-as-needed -lother"])
+def test_a_module_has_what_it_took_from_an_archive_for_its_library(servers, of_server):
+    shell(servers, f"""$CC -c rule.c && ar rc librule.a rule.o; $CC -shared base.c -o libbase.so
+          $CC -shared rule.o -o libother.so
+          $CC -shared game.c -L. -lbase librule.a $HERE -o game1.so
+          $CXX "-DFOLDER=\\"$PWD\\"" main.c -L. {of_server} $HERE -o server""", main=MAIN,
+          rule="int rule(void) { return 7; }", base="int rule(void); int ask() { return rule(); }",
+          game="int ask(void); int play(void) { return ask(); }")
+    expect_as_plain(servers, [f"--module={servers.folder}/game1.so"], "n1 p1")
