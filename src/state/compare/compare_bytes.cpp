@@ -300,6 +300,10 @@ bool compare_as_addresses(Walk& walk, uint64_t address, Both<uint64_t> words) {
       return true;
     }
     if (!is_symbol && walk.standing() == Standing::kInferred) return false;
+    const bool is_within_code =
+        !is_symbol && symbol != nullptr && symbol->kind == elf::Symbol::Kind::kFunction;
+    const Walk::Within leftover(walk,
+                                is_within_code ? "it may be what is left of an address" : nullptr);
     compare_pointers(walk, nullptr, address, values);
     return true;
   }

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "state/compare/walk.hpp"
+#include "state/types/elements.hpp"
 #include "state/types/lua_state.hpp"
 
 namespace tickrec::types {
@@ -902,8 +903,24 @@ void compare_pointers(Walk& walk, const Match* pointer, uint64_t address, Both<u
     walk.is_unsettled("it points outside the world", texts);
 }
 
+// A count that no owner explains is a reference that has leaked, or was dropped twice.
+static void compare_owner_counts(Walk& walk, Both<uint64_t> at) {
+  const auto places =
+      for_both([&](Side side) { return owner_count_address(walk.worlds[side], at[side]); });
+  if (places[kOriginal] == 0 || places[kPatched] == 0 || !walk.compares_all_owners()) return;
+  walk.reads(places, {sizeof(uint32_t), sizeof(uint32_t)});
+  const auto counts =
+      for_both([&](Side side) { return walk.worlds[side].read<uint32_t>(places[side]); });
+  if (counts[kOriginal] == counts[kPatched]) return;
+  const Walk::Within within(walk, PathPart{"(owners)"});
+  walk.is_unsettled("no value holds the odd reference", [&] {
+    return for_both([&](Side side) { return std::to_string(counts[side]); });
+  });
+}
+
 void compare_what_is_shared(Walk& walk, const Match& pointer, Both<uint64_t> at) {
   if (walk.is_ignored()) return;
+  compare_owner_counts(walk, at);
   const auto compare = [&](const Both<std::optional<Run>>& values, Form form, Stage stage,
                            std::string_view otherwise) {
     if (!values[kOriginal] && !values[kPatched]) return;

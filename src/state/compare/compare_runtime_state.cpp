@@ -4,9 +4,12 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
+#include <ranges>
 
 #include "base/text.hpp"
 #include "game/runtime/open_files.hpp"
+#include "state/compare/comparison.hpp"
 #include "state/compare/walk.hpp"
 
 namespace tickrec::types {
@@ -67,9 +70,40 @@ Bytes pushed_back_bytes(Walk& walk, Side side, const OpenFile& file, uint64_t sl
   return first + Bytes(walk.worlds[side].bytes(address, count));
 }
 
-// Of those that are open only to be read, since a longer log is no difference.
-void compare_file_positions(Walk& walk) {
-  constexpr uint64_t kTableBytes = ingame::FileHandle::kCount * sizeof(OpenFile);
+constexpr uint64_t kTableBytes = ingame::FileHandle::kCount * sizeof(OpenFile);
+
+std::string_view path_of(const OpenFile& file) {
+  return {file.path, strnlen(file.path, OpenFile::kPathBytes)};
+}
+
+// A patch may keep a few new logs open. One that keeps a file open twice over, or many more, is
+// using up the room's.
+void compare_open_counts(Walk& walk, Both<uint64_t> tables) {
+  constexpr int kMostNewFiles = 4;
+  std::map<std::string, Both<int>> by_path;
+  Both<int> totals{};
+  for (const Side side : kSides) {
+    for (uint64_t offset = 0; offset < kTableBytes; offset += sizeof(OpenFile)) {
+      const auto file = walk.worlds[side].read<OpenFile>(tables[side] + offset);
+      if (file.kind == OpenFile::Kind::kClosed) continue;
+      ++by_path[std::string(path_of(file))][side];
+      ++totals[side];
+    }
+  }
+  const auto is_leaked = [](const Both<int>& counts) {
+    return counts[kPatched] > counts[kOriginal] + 1;
+  };
+  if (totals[kPatched] <= totals[kOriginal] + kMostNewFiles &&
+      std::ranges::none_of(by_path | std::views::values, is_leaked))
+    return;
+  const Walk::Within within(walk, PathPart{kOpenFilesPath});
+  walk.is_unsettled("the patch may leak them", [&] {
+    return for_both([&](Side side) { return fmt::format("{} open", totals[side]); });
+  });
+}
+
+// Positions count only in those that are open just to be read, since a longer log is no difference.
+void compare_open_files(Walk& walk) {
   const auto tables = for_both([&](Side side) {
     return walk.builds.program(side).file().symbol_named("tickrec_open_files");
   });
@@ -77,14 +111,14 @@ void compare_file_positions(Walk& walk) {
         return tables[side] != nullptr && walk.worlds[side].has(tables[side]->address, kTableBytes);
       }))
     return;
-  walk.reads({tables[kOriginal]->address, tables[kPatched]->address}, {kTableBytes, kTableBytes});
+  const Both<uint64_t> starts{tables[kOriginal]->address, tables[kPatched]->address};
+  walk.reads(starts, {kTableBytes, kTableBytes});
+  compare_open_counts(walk, starts);
   for (uint64_t offset = 0; offset < kTableBytes; offset += sizeof(OpenFile)) {
     const auto files = for_both([&](Side side) {
       return walk.worlds[side].read<OpenFile>(tables[side]->address + offset);
     });
-    const auto paths = for_both([&](Side side) {
-      return std::string_view(files[side].path, strnlen(files[side].path, OpenFile::kPathBytes));
-    });
+    const auto paths = for_both([&](Side side) { return path_of(files[side]); });
     const auto is_read = [](const OpenFile& file) {
       return (file.kind == OpenFile::Kind::kFile || file.kind == OpenFile::Kind::kAsset) &&
              (file.handle.flags & O_ACCMODE) == O_RDONLY;
@@ -95,7 +129,7 @@ void compare_file_positions(Walk& walk) {
     });
     if (files[kOriginal].offset == files[kPatched].offset && pushed[kOriginal] == pushed[kPatched])
       continue;
-    const Walk::Within within(walk, PathPart{"(open files)"});
+    const Walk::Within within(walk, PathPart{kOpenFilesPath});
     walk.is_unsettled("one may only have read further ahead", [&] {
       return for_both([&](Side side) {
         const std::vector<uint8_t> bytes(pushed[side].begin(), pushed[side].end());
@@ -112,7 +146,7 @@ void compare_file_positions(Walk& walk) {
 void compare_runtime_state(Walk& walk) {
   compare_float_modes(walk);
   compare_rand(walk);
-  compare_file_positions(walk);
+  compare_open_files(walk);
   if (walk.compare_pointers_to_stacks)
     walk.leads_to({.form = Part::Form::kThreads}, Walk::Stage::kOwned);
 }

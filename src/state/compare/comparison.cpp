@@ -293,7 +293,7 @@ class Comparison::State : public WorldComparer {
 Comparison::Comparison(const WorldView& original, const WorldView& patched, const Options& options)
     : state_(std::make_unique<State>(Both<WorldView>{original, patched}, options)) {
   for (const std::string& path : options.ignored_paths) {
-    if (path == kUnreachedPath) continue;
+    if (path == kUnreachedPath || path == kOpenFilesPath) continue;
     try {
       Value::root(patched).check_path(path);
     } catch (const Error&) {

@@ -15,6 +15,7 @@ namespace tickrec::types {
 
 // The path by which to ignore the blocks that no pointer leads to.
 constexpr std::string_view kUnreachedPath = "(unreached)";
+constexpr std::string_view kOpenFilesPath = "(open files)";
 
 // Every text is safe for a terminal.
 struct Difference {

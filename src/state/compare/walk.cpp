@@ -162,6 +162,11 @@ bool Walk::is_patchs_constant(uint64_t address, const Texts& texts) {
   return redefined_constants_.contains(address);
 }
 
+bool Walk::compares_all_owners() const {
+  return builds.changes().empty() && ignored_.all().empty() && !compare_pointers_to_stacks &&
+         builds.lone_globals(kOriginal).empty() && builds.lone_globals(kPatched).empty();
+}
+
 void Walk::is_unsettled(std::string_view reason, const Texts& texts) {
   if (is_ignored()) return;
   if (standing_ == Standing::kConstant) return is_redefined(texts);

@@ -75,6 +75,8 @@ class Walk {
   Standing standing() const { return standing_; }
   bool is_ignored() const { return progress_.is_ignored; }
   bool may_ignore_within() const { return progress_.candidates != 0; }
+  // Whether all that can hold a shared_ptr is in both builds, and is compared.
+  bool compares_all_owners() const;
   void note_length(uint64_t length);
   // For a table whose rows are at addresses(row). If it is a constant that has gained or lost some
   // before its end, an index into it may now mean another row.
