@@ -7,8 +7,9 @@ Kind: loss. State: fixed.
 
 **Cause.** Marks were taken by age and then by their random ids, until enough was freed. A checkpoint is freed only by the last mark that shares it, and all that were passed on the way went too.
 
-**Fix.** The oldest marks are still the only candidates. They are grouped by checkpoint, and the groups that free most for each mark go first. No part of a group goes if the whole is too large.
+**Fix.** The candidates are the oldest marks that would free twice what is needed. One goes last if most of its bytes would stay pinned even so. The others go in the order in which their bytes are freed, so sharers go together.
+The first fix grouped marks by session and checkpoint. A second model tester then lost 70 of 96 marks whose sessions shared only their maps (`one-press-purges-a-maps-bin`). Now only the objects count.
 
 **Cost.** A mark that frees little can outlast one that was released after it.
 
-**Test.** `Bin.ANewMarkPurgesFewOfTheMarksThatShareCheckpoints`, in which 91 of 100 were purged before.
+**Test.** `Bin.ANewMarkPurgesFewOfTheMarksThatShareCheckpoints`, in which 91 of 100 were purged before, and the test after it.

@@ -255,6 +255,29 @@ TEST_F(Bin, ANewMarkPurgesFewOfTheMarksThatShareCheckpoints) {
   EXPECT_LE(purged, 2 * kMarksInSession);
 }
 
+TEST_F(Bin, ANewMarkPurgesFewOfTheMarksWhoseSessionsShareMaps) {
+  constexpr size_t kMaps = 8;
+  constexpr size_t kSessionsOnMap = 10;
+  start(3);
+  Machine& machine = machines()[0];
+  std::vector<Keep> maps;
+  while (maps.size() < kMaps) maps.push_back(new_keep(kMarkBytes));
+  for (size_t i = 0; i < kMaps * kSessionsOnMap; ++i) {
+    Keep next = new_keep(100);
+    next.mutable_hold()->mutable_pieces()->MergeFrom(maps[i % kMaps].hold().pieces());
+    ASSERT_EQ(keep(machine, next), Keep::Reply::HELD);
+    held.push_back(next);
+  }
+  for (const Keep& request : held) release(request);
+  size_t purged = 0;
+  for (int presses = 0; purged == 0 && presses < 20; ++presses) {
+    held_on(machine, kMarkBytes * 11 / 10);
+    purged = count_purged();
+  }
+  EXPECT_GT(purged, 0U);
+  EXPECT_LE(purged, 2 * kSessionsOnMap);
+}
+
 TEST_F(Bin, ALoweredBudgetOrAFilledDiskPurgesNothing) {
   start(4);
   Machine& machine = non_keeper();

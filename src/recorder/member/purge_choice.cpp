@@ -1,30 +1,9 @@
 #include "recorder/member/purge_choice.hpp"
 
 #include <algorithm>
-#include <bit>
 
 namespace tickrec::recorder {
 namespace {
-
-// Marks whose windows start from one checkpoint.
-using Family = std::pair<SessionId, Step>;
-
-struct Candidate {
-  uint64_t release_version;
-  Family family;
-  MarkId mark;
-
-  auto operator<=>(const Candidate&) const = default;
-};
-
-Family family_of(const Holds& holds, const MarkId& mark) {
-  const Copy* chosen = nullptr;
-  for (const HoldId& id : holds.by_mark().at(mark)) {
-    const Copy* copy = holds.find(id);
-    if (chosen == nullptr || copy->purpose == format::Hold::WINDOW) chosen = copy;
-  }
-  return {chosen->session, chosen->reach.first};
-}
 
 // What is freed as marks go, one after another.
 class Tally {
@@ -33,75 +12,97 @@ class Tally {
 
   // Returns whether that frees an object.
   bool add(const MarkId& mark) {
-    bool frees_object = false;
+    const size_t freed_before = freed_by_.size();
     for (const HoldId& id : holds_.by_mark().at(mark)) {
       const Copy& copy = *holds_.find(id);
       for (const StoredObject* object : copy.pins.objects()) {
         if (++pins_[object] < object->held_pins) continue;
         bytes_ += object->footprint();
-        frees_object = true;
+        freed_by_[object] = marks_;
       }
       bytes_ += copy.record_footprint();
     }
-    return frees_object;
+    ++marks_;
+    return freed_by_.size() > freed_before;
   }
   uint64_t bytes() const { return bytes_; }
+  // How many marks had gone before the one that freed it.
+  std::optional<size_t> freed_by(const StoredObject* object) const {
+    const auto found = freed_by_.find(object);
+    return found == freed_by_.end() ? std::nullopt : std::optional(found->second);
+  }
 
  private:
   const Holds& holds_;
   std::unordered_map<const StoredObject*, uint32_t> pins_;
+  std::unordered_map<const StoredObject*, size_t> freed_by_;
+  size_t marks_ = 0;
   uint64_t bytes_ = 0;
 };
 
-struct Group {
-  std::vector<MarkId> marks;
-  uint64_t bytes = 0;
-
-  uint64_t bytes_per_mark() const { return bytes / marks.size(); }
+// An object's bytes are shared out among the holds that pin it.
+struct Candidate {
+  MarkId mark;
+  double freed_bytes = 0;   // Its part of what all the candidates would free.
+  bool is_in_vain = false;  // Most of its bytes would stay, for marks that are no candidates.
+  double turn = 0;  // When its bytes are freed, so it is much the same for those that share.
 };
 
-// The oldest marks that would free `bytes`, by family. Those that free most for each come first.
-std::vector<Group> oldest_groups(const Holds& holds, uint64_t bytes) {
-  std::vector<Candidate> by_age;
-  for (const auto& [mark, version] : holds.bin())
-    by_age.push_back({version, family_of(holds, mark), mark});
-  std::ranges::sort(by_age);
-  std::vector<Group> groups;
-  std::map<Family, size_t> places;
-  Tally tally(holds);
-  for (const Candidate& candidate : by_age) {
-    if (tally.bytes() >= bytes) break;
-    const auto [place, is_new] = places.try_emplace(candidate.family, groups.size());
-    Group& group = is_new ? groups.emplace_back() : groups[place->second];
-    const uint64_t before_bytes = tally.bytes();
-    tally.add(candidate.mark);
-    group.marks.push_back(candidate.mark);
-    group.bytes += tally.bytes() - before_bytes;
+void weigh(Candidate& candidate, const Holds& holds, const Tally& tally) {
+  constexpr double kLeastPartFreed = 0.25;
+  double all_bytes = 0;
+  for (const HoldId& id : holds.by_mark().at(candidate.mark)) {
+    for (const StoredObject* object : holds.find(id)->pins.objects()) {
+      const double part_bytes = static_cast<double>(object->footprint()) / object->held_pins;
+      all_bytes += part_bytes;
+      if (const std::optional<size_t> turn = tally.freed_by(object)) {
+        candidate.freed_bytes += part_bytes;
+        candidate.turn += part_bytes * static_cast<double>(*turn);
+      }
+    }
   }
-  // Among those of about one size, the oldest stays first.
-  std::ranges::stable_sort(groups, [](const Group& one, const Group& other) {
-    return std::bit_width(one.bytes_per_mark()) / 2 > std::bit_width(other.bytes_per_mark()) / 2;
+  candidate.is_in_vain = candidate.freed_bytes <= kLeastPartFreed * all_bytes;
+  // Those go by their own age.
+  candidate.turn = candidate.is_in_vain ? 0 : candidate.turn / candidate.freed_bytes;
+}
+
+// The oldest marks that would free `bytes`, in the order in which to purge them.
+std::vector<Candidate> oldest(const Holds& holds, uint64_t bytes) {
+  std::vector<std::tuple<uint64_t, SessionId, MarkId>> by_age;
+  by_age.reserve(holds.binned());
+  for (const auto& [mark, version] : holds.bin())
+    by_age.emplace_back(version, holds.find(*holds.by_mark().at(mark).begin())->session, mark);
+  std::ranges::sort(by_age);
+  std::vector<Candidate> candidates;
+  Tally tally(holds);
+  for (const auto& [version, session, mark] : by_age) {
+    if (tally.bytes() >= bytes) break;
+    tally.add(mark);
+    candidates.push_back({mark});
+  }
+  for (Candidate& candidate : candidates) weigh(candidate, holds, tally);
+  std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
+    return std::pair(candidate.is_in_vain, candidate.turn);
   });
-  return groups;
+  return candidates;
 }
 
 }  // namespace
 
 std::vector<MarkId> choose_to_purge(const Holds& holds, uint64_t bytes, uint64_t most_bytes) {
   std::vector<MarkId> marks;
-  size_t useful_marks = 0;  // The rest, at the end, free no object.
+  size_t useful_marks = 0;  // The rest, at the end, have freed little of what they are there for.
+  double promised_bytes = 0;
   Tally tally(holds);
-  for (const Group& group : oldest_groups(holds, bytes)) {
-    const size_t useful_before = useful_marks;
-    for (const MarkId& mark : group.marks) {
-      marks.push_back(mark);
-      if (tally.add(mark)) useful_marks = marks.size();
-      if (tally.bytes() > most_bytes) {
-        marks.resize(useful_before);
-        return marks;
-      }
-      if (tally.bytes() >= bytes) return marks;
-    }
+  // Twice, so that there is enough without those that would go in vain.
+  for (const Candidate& candidate : oldest(holds, 2 * bytes)) {
+    marks.push_back(candidate.mark);
+    promised_bytes += candidate.freed_bytes;
+    const bool frees_object = tally.add(candidate.mark);
+    if (tally.bytes() > most_bytes) break;
+    if (tally.bytes() >= bytes) return marks;
+    if (frees_object && static_cast<double>(tally.bytes()) >= 0.9 * promised_bytes)
+      useful_marks = marks.size();
   }
   marks.resize(useful_marks);
   return marks;
