@@ -12,8 +12,11 @@ namespace {
 
 using protocol::RecorderStatus;
 
+// A recorder's zone and its machine, each as the place of their first recorder, and its share.
+using Shape = std::vector<std::tuple<size_t, size_t, uint64_t>>;
+
 struct Stored {
-  size_t recorders = 0;
+  Shape recorders;
   std::map<std::string, std::vector<size_t>> marks;  // Places among those, by the mark's id in hex.
   bool operator==(const Stored&) const = default;
 };
@@ -48,16 +51,42 @@ std::vector<RecorderStatus> members_in(const protocol::GetStatus::Reply& status)
   return members;
 }
 
+// Empty unless all are up.
+Shape shape_of(const std::vector<RecorderStatus>& members) {
+  Shape shape;
+  std::map<std::string, size_t> zones, machines;
+  for (const RecorderStatus& each : members) {
+    if (!each.up()) return {};
+    shape.emplace_back(zones.try_emplace(each.recorder().zone(), shape.size()).first->second,
+                       machines.try_emplace(each.recorder().machine(), shape.size()).first->second,
+                       each.usage().share_bytes());
+  }
+  return shape;
+}
+
+// A layout that fits only in part takes more room than none, as what spills stores its map again.
+bool fits(const Shape& old, const Shape& now) {
+  constexpr uint64_t kLeastPercent = 98;  // Disks of one size differ a little.
+  return std::ranges::equal(old, now, [](const auto& was, const auto& is) {
+    return get<0>(was) == get<0>(is) && get<1>(was) == get<1>(is) &&
+           100 * get<2>(is) >= kLeastPercent * get<2>(was);
+  });
+}
+
 }  // namespace
 
 void back_up_layout(const Cluster& cluster, const BackupFolder& folder,
                     const google::protobuf::RepeatedPtrField<protocol::MarkSummary>& marks) try {
   const auto status = cluster.real.run(cluster.gateways.call(protocol::GetStatus()));
+  const std::vector<RecorderStatus> members = members_in(status);
+  const Shape shape = shape_of(members);
+  if (shape.empty()) return;
   std::map<os::Address, size_t> places;
-  for (const RecorderStatus& each : members_in(status))
+  for (const RecorderStatus& each : members)
     places.emplace(each.recorder().address(), places.size());
   const Stored before = read(folder);
-  Stored now = before.recorders == places.size() ? before : Stored{places.size()};
+  Stored now{shape};
+  if (fits(before.recorders, shape)) now.marks = before.marks;
   for (const protocol::MarkSummary& mark : marks) {
     std::vector<size_t> holders;
     for (const protocol::RecorderInfo& holder : mark.holders()) {
@@ -83,8 +112,7 @@ Layout layout_to_restore(const Cluster& cluster, const BackupFolder& folder) {
   const Stored stored = read(folder);
   if (stored.marks.empty()) return layout;
   const auto members = members_in(cluster.real.run(cluster.gateways.call(protocol::GetStatus())));
-  if (members.size() != stored.recorders || !std::ranges::all_of(members, &RecorderStatus::up))
-    return layout;
+  if (!fits(stored.recorders, shape_of(members))) return layout;
   for (const MarkId& mark : folder.marks()) {
     const auto places = stored.marks.find(mark.hex());
     if (places == stored.marks.end()) continue;

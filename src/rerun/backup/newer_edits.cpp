@@ -40,9 +40,28 @@ bool is_among(const Fact& edit, const std::vector<Fact>& edits) {
 bool is_later_in_backup(const std::string& key, const std::vector<Fact>& backed_up,
                         const std::vector<Fact>& in_cluster) {
   const Fact* const own = latest(key, backed_up);
-  return own != nullptr && std::ranges::none_of(in_cluster, [&](const Fact& edit) {
-           return edit.key() == key && time_of(edit) >= time_of(*own);
-         });
+  if (own == nullptr) return false;
+  // What 0.2.0 recovered looks like a person's edit of that day, with a value that the cluster has
+  // had.
+  const bool has_true_time = std::ranges::any_of(
+      backed_up, [&](const Fact& edit) { return edit.key() == key && restored_as_of(edit); });
+  return std::ranges::none_of(in_cluster, [&](const Fact& edit) {
+    return edit.key() == key &&
+           (time_of(edit) >= time_of(*own) || (!has_true_time && edit.value() == own->value()));
+  });
+}
+
+// The end of the key's edits that the cluster descends from: it was recovered from the last of
+// them.
+auto end_of_forerunners(const std::string& key, const std::vector<Fact>& backed_up,
+                        const std::vector<Fact>& in_cluster) {
+  const auto was_recovered = [&](const Fact& edit) {
+    return edit.key() == key && std::ranges::any_of(in_cluster, [&](const Fact& copy) {
+             return copy.key() == key && copy.value() == edit.value() &&
+                    restored_as_of(copy) == time_of(edit);
+           });
+  };
+  return std::find_if(backed_up.rbegin(), backed_up.rend(), was_recovered).base();
 }
 
 }  // namespace
@@ -73,7 +92,8 @@ std::vector<Fact> edits_to_back_up(const std::vector<Fact>& backed_up,
     const bool stays = is_newer_in_backup(key, backed_up, in_cluster) ||
                        is_later_in_backup(key, backed_up, in_cluster);
     const size_t first = edits.size();
-    std::ranges::copy_if(backed_up, std::back_inserter(edits), [&](const Fact& edit) {
+    const auto end = stays ? backed_up.end() : end_of_forerunners(key, backed_up, in_cluster);
+    std::copy_if(backed_up.begin(), end, std::back_inserter(edits), [&](const Fact& edit) {
       return edit.key() == key && (stays || !is_among(edit, in_cluster));
     });
     if (stays) continue;

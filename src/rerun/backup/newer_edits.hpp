@@ -19,8 +19,8 @@ bool is_newer_in_backup(const std::string& key, const std::vector<format::Fact>&
                         const std::vector<format::Fact>& in_cluster);
 
 // What the backup is to have. A key keeps its edits there while those are the newer, since a
-// restore may be yet to come. Otherwise the cluster's follow those that it lacks, by which a
-// cluster that returns with them is known to be behind.
+// restore may be yet to come. Otherwise the cluster's follow only those that it was recovered from,
+// by which a cluster that returns with them is known to be behind.
 std::vector<format::Fact> edits_to_back_up(const std::vector<format::Fact>& backed_up,
                                            const std::vector<format::Fact>& in_cluster);
 

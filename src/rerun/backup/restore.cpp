@@ -130,8 +130,11 @@ class Restorer {
     if (state_.is_released) return;
     const auto& holders = described.summary().holders();
     const format::SessionInfo& session = copy_.holds.at(0).session();
-    if (!holders.empty()) state_.holders.assign(holders.begin(), holders.end());
-    if (state_.holders.empty()) state_.holders = neighbours.of(session);
+    if (holders.empty()) {
+      std::ranges::copy(neighbours.of(session), std::back_inserter(state_.holders));
+    } else {
+      state_.holders.assign(holders.begin(), holders.end());
+    }
     const std::vector<Hold> there = holds_in(cluster_, described, copies_);
     state_.has_window = std::ranges::any_of(there, format::is_window, &Hold::purpose);
     for (size_t place = 0; place < copy_.holds.size(); ++place) {

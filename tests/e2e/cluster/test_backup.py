@@ -1,5 +1,6 @@
 """`backup` and `recover`: marks outlive every recorder's disk, with their ids and edits."""
 import fcntl
+import json
 import re
 import shutil
 import signal
@@ -425,6 +426,38 @@ def test_marks_are_laid_out_as_they_were_in_a_cluster_of_the_same_size(make_clus
     assert sum(len(one & other) for one, other in zip(layout(new), before)) >= 15
     (folder / "layout.json").write_text("[")
     assert counts(recover(make_cluster(recorders=3, gateways=1), folder)) == {"restored": 6}
+
+
+def test_a_layout_is_not_forced_on_a_cluster_of_another_shape(make_cluster, folder):
+    old = make_cluster(recorders=7, gateways=1)
+    marks = record(old, 100, 200)
+    wait_for_copies(old, *marks)
+    back_up(old, folder)
+    stored = json.loads((folder / "layout.json").read_text())
+    assert [each[:2] for each in stored["recorders"]] == [[0, place] for place in range(7)]
+    new = make_cluster(recorders=7, gateways=1, budget="100MB")
+    assert stored["recorders"][0][2] > 100e6
+    # Placed afresh, a session's marks stay together. By this layout they would not.
+    stored["marks"] = dict(zip(marks, ([0, 1, 2], [3, 4, 5])))
+    (folder / "layout.json").write_text(json.dumps(stored))
+    recover(new, folder)
+    wait_for_copies(new, *marks)
+    first, second = ({each["machine"] for each in new.json("show", mark)["holders"]}
+                     for mark in marks)
+    assert first & second
+
+
+def test_another_clusters_backup_makes_no_persons_edit_one_that_was_left_behind(make_small, folder):
+    site, other = make_small(), make_small()
+    mark, = record(site, 100)
+    site.tickrec("edit", mark, "--owner=ana")
+    back_up(site, folder)
+    recover(other, folder)
+    for cluster, owner in (site, "bo"), (other, "cy"):
+        cluster.tickrec("edit", mark, "--owner", owner, "--ticket", owner)
+        back_up(cluster, folder)
+    recover(site, folder)
+    assert listed(site)[mark]["facts"] == {"owner": "bo", "ticket": "bo"}
 
 
 def test_an_edit_of_one_field_makes_no_other_newer(make_small, tmp_path):

@@ -16,6 +16,7 @@ import pytest
 from api_client import Client
 from harness import BIN, COULD_NOT_RUN, Cluster, run, wait_until
 from recordings import Recorded
+from test_backup import back_up, record, recover
 from test_suite import Damage
 from workshop import Workshop
 
@@ -197,3 +198,17 @@ def test_a_request_that_is_repeated_across_a_gateways_upgrade_gets_its_first_out
         change.setdefault("version", api.json("GET", "marks")["ledger"]["version"])
         api.json("PATCH", f"marks/{mark}", change)
         cluster.tickrec("edit", mark, "--status=open")
+
+
+def test_what_the_old_release_recovered_keeps_no_later_edit_out_of_a_backup(make_cluster, tmp_path):
+    site, stand_in, drill = (make_cluster(recorders=3, gateways=1) for _ in range(3))
+    folder, (mark,) = tmp_path / "backup", record(site, 100)
+    site.tickrec("edit", mark, "--status=open")
+    back_up(site, folder)
+    site.tickrec("edit", mark, "--status=fixed")
+    stand_in.wait_for_ledger()
+    run(OLD_BIN / "tickrec", "recover", folder, env=stand_in.env)
+    back_up(stand_in, folder)
+    back_up(site, folder)
+    recover(drill, folder)
+    assert drill.json("show", mark)["facts"]["status"] == "fixed"
