@@ -12,11 +12,16 @@ bool is_the_commits_fault(const Error& error) {
          dynamic_cast<const GameDidNotStart*>(&error) != nullptr;
 }
 
+// They are looked up once, since a name such as HEAD~6 changes its meaning with each checkout.
+struct Ends {
+  Commit good, bad;
+};
+
 // One search, in which every commit plays the same steps.
 class CommitSearch {
  public:
-  CommitSearch(WindowPlays plays, const BisectOptions& options, WorkTree& tree)
-      : plays_(std::move(plays)), options_(options), tree_(tree) {}
+  CommitSearch(WindowPlays plays, const BisectOptions& options, const Ends& ends, WorkTree& tree)
+      : plays_(std::move(plays)), options_(options), ends_(ends), tree_(tree) {}
 
   Bisection run() && {
     if (try_ends() && narrow()) examine_last_bad();
@@ -34,7 +39,7 @@ class CommitSearch {
 
   // False unless the recording tells them apart.
   bool try_ends() {
-    const Commit good = tree_.find(options_.good), bad = tree_.find(options_.bad);
+    const auto& [good, bad] = ends_;
     if (good.id == bad.id || !tree_.between({bad.id}, good.id).empty()) {
       fail(Cause::kInvalid, "--good must be an ancestor of --bad, and {} is none of {}{}",
            printable(options_.good), printable(options_.bad),
@@ -126,7 +131,7 @@ class CommitSearch {
           "The steps before {} {}, so a commit that does its harm there cannot be seen.", first,
           plays_.is_first_step_chosen() ? "were not played" : "are not kept"));
     }
-    CommitSearch again(*std::move(whole), options_, tree_);
+    CommitSearch again(*std::move(whole), options_, ends_, tree_);
     again.is_confirmation_ = true;
     again.result_.symptom = result_.symptom;
     again.libraries_.emplace(bad_.commit.id, bad_.library);
@@ -155,17 +160,16 @@ class CommitSearch {
   // then fails on other inputs, which the good end passes.
   void look_for_older_bug() {
     const Commit culprit = *result_.first_bad;
-    const std::string good_end = tree_.find(options_.good).id;
     const std::optional<Step> failure = bad_.play.report.original.first_failure();
-    if (!failure || culprit.parents.size() != 1 || culprit.parents[0] == good_end ||
+    if (!failure || culprit.parents.size() != 1 || culprit.parents[0] == ends_.good.id ||
         !good_.contains(culprit.parents[0]))
       return;
     const Built& parent = good_.at(culprit.parents[0]);
     const std::optional<FailedPlay> play =
         plays_.find_failing_variation(parent.library, *failure, options_.jobs);
-    if (!play || plays_.fails(good_.at(good_end).library, *play) != false) return;
+    if (!play || plays_.fails(good_.at(ends_.good.id).library, *play) != false) return;
 
-    std::vector<std::string> passing{good_end}, suspects;
+    std::vector<std::string> passing{ends_.good.id}, suspects;
     for (std::string failing = parent.commit.id;;) {
       suspects = tree_.between(passing, failing);
       const auto next =
@@ -299,6 +303,7 @@ class CommitSearch {
 
   WindowPlays plays_;
   const BisectOptions& options_;
+  const Ends& ends_;
   WorkTree& tree_;
   bool is_confirmation_ = false;
   std::map<std::string, Bytes> libraries_;  // That an earlier search has built, by commit.
@@ -312,7 +317,8 @@ class CommitSearch {
 
 Bisection bisect(const WindowPlays& plays, const BisectOptions& options) {
   WorkTree tree;
-  Bisection result = CommitSearch(plays, options, tree).run();
+  const Ends ends{tree.find(options.good), tree.find(options.bad)};
+  Bisection result = CommitSearch(plays, options, ends, tree).run();
   result.is_put_back = tree.put_back();
   return result;
 }

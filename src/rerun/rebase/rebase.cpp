@@ -244,8 +244,12 @@ std::optional<Accepted> hold_against_own(Accepted converted, const Snapshot& own
   const Likeness likeness = compare_with_own(recorded, converted.world, own);
   Rebased other;
   std::optional<Report> report;
-  std::optional<Accepted> found =
-      try_world([&] { return own; }, kFromStep0, recorded, occasion, other, &report);
+  std::optional<Accepted> found;
+  try {
+    found = try_world([&] { return own; }, kFromStep0, recorded, occasion, other, &report);
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kInvalid) throw;  // The check reads what only the mark's world has.
+  }
   if (found) found->is_own = true;
   if (likeness.is_same) return found ? found : converted;
   if (found && likeness.doubt) {
@@ -258,7 +262,7 @@ std::optional<Accepted> hold_against_own(Accepted converted, const Snapshot& own
   if (found) return converted;
   // It changes nothing in these steps, or in set-up, so what it changes before them is the cure.
   if (result.evidence == Evidence::kSamePlay && !converted.has_other_set_up &&
-      !occasion.trial.first_step_is_chosen && comes_through_the_moment(report.value())) {
+      !occasion.trial.first_step_is_chosen && report && comes_through_the_moment(*report)) {
     result.evidence.reset();
     result.is_converted = false;
     result.explanation = other.explanation +
@@ -270,7 +274,7 @@ std::optional<Accepted> hold_against_own(Accepted converted, const Snapshot& own
         recorded.step);
     return std::nullopt;
   }
-  if (report->original.first_failure())
+  if (!report || report->original.first_failure())
     result.notes.emplace_back("played from step 0, the build does not meet the bug in this step");
   if (likeness.doubt) result.notes.push_back(*likeness.doubt);
   return converted;

@@ -158,6 +158,8 @@ class Converter {
         (match.size(kOriginal) != match.size(kPatched) || !match.must_move))
       refuse_hand_over(fmt::format("the patch changes {}, of which not every member is known",
                                    match.original().name));
+    if (match.is_paired_in_doubt && !is_zeroes({from, match.size(kOriginal)}))
+      refuse_hand_over("the patch changes a tuple in it, and nothing says which element is which");
     if (match.original().is_partial) std::copy_n(from, match.size(kOriginal), at(to));
     for (const Field& field : match.patched().fields) {
       if (defaults != Defaults::kInPlace && match.is_new(field, kPatched))

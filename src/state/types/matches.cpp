@@ -115,57 +115,59 @@ std::vector<const Field*> elements_of_tuple(const Type& tuple) {
   return elements;
 }
 
-// A tuple's elements have no names but their places, and those mean nothing once one is inserted or
-// they are reordered. They then go by their types.
+using TupleElements = Both<std::vector<const Field*>>;
+
+bool are_alike(const Field* one, const Field* other) {
+  const Type &ours = *one->type, &theirs = *other->type;
+  return ours.kind == theirs.kind && ours.name == theirs.name &&
+         (!ours.is_number() || ours.size == theirs.size);
+}
+
+// Empty unless that pairs all of the shorter one, in only one way.
+std::map<const Field*, const Field*> pair_by_type(const TupleElements& lists) {
+  std::map<const Field*, const Field*> pairs;
+  for (const Field* field : lists[kOriginal]) {
+    TupleElements alike = lists;
+    for (auto& list : alike) std::erase_if(list, [&](auto one) { return !are_alike(field, one); });
+    if (alike[kPatched].empty()) continue;
+    if (alike[kPatched].size() != alike[kOriginal].size()) return {};
+    for (size_t i = 0; i < alike[kOriginal].size(); ++i)
+      pairs[alike[kOriginal][i]] = alike[kPatched][i];
+  }
+  if (pairs.size() < std::min(lists[kOriginal].size(), lists[kPatched].size())) return {};
+  return pairs;
+}
+
+// A tuple's elements have no names but their places, which mean nothing once one is inserted or
+// they are reordered. They then go by their types, unless their places fit as well.
 struct TuplePairing {
-  bool is_by_place = true;
-  std::map<const Field*, const Field*> by_type;  // Empty if the types do not settle it either.
+  std::map<const Field*, const Field*> by_type;  // If it is empty, they go by place.
+  bool is_in_doubt = false;
 };
 
 TuplePairing pair_tuples(const Type& original, const Type& patched) {
   if (!is_tuple(original) || !is_tuple(patched)) return {};
-  const Both<std::vector<const Field*>> lists{elements_of_tuple(original),
-                                              elements_of_tuple(patched)};
-  const auto is_alike = [](const Field* one, const Field* other) {
-    const Type &ours = *one->type, &theirs = *other->type;
-    return ours.kind == theirs.kind && ours.name == theirs.name &&
-           (!ours.is_number() || ours.size == theirs.size);
-  };
-  const auto [ours, theirs] = std::ranges::mismatch(lists[kOriginal], lists[kPatched], is_alike);
-  if (ours == lists[kOriginal].end() || theirs == lists[kPatched].end()) return {};
-  const auto is_alike_or_wider = [&](const Field* one, const Field* other) {
-    return is_alike(one, other) ||
-           (one->type->is_number() && one->type->kind == other->type->kind &&
-            one->type->size < other->type->size);
-  };
-  const auto [rest, others] =
-      std::ranges::mismatch(lists[kOriginal], lists[kPatched], is_alike_or_wider);
-  auto next = lists[kPatched].begin();
-  const bool keeps_order = std::ranges::all_of(lists[kOriginal], [&](const Field* field) {
-    next =
-        std::find_if(next, lists[kPatched].end(), [&](auto one) { return is_alike(field, one); });
-    if (next == lists[kPatched].end()) return false;
-    ++next;
-    return true;
-  });
-  if (rest == lists[kOriginal].end() && !keeps_order) return {};
-  TuplePairing pairing{.is_by_place = false};
-  bool is_unique = true;
-  for (const Field* field : lists[kOriginal]) {
-    auto alike = lists;
-    for (auto& list : alike) std::erase_if(list, [&](auto one) { return !is_alike(field, one); });
-    if (alike[kPatched].size() != alike[kOriginal].size()) {
-      is_unique = is_unique && alike[kPatched].empty();
-      continue;
-    }
-    for (size_t i = 0; i < alike[kOriginal].size(); ++i)
-      pairing.by_type[alike[kOriginal][i]] = alike[kPatched][i];
+  const TupleElements lists{elements_of_tuple(original), elements_of_tuple(patched)};
+  bool are_kept = true, are_widened = true, are_resized = true;
+  for (size_t i = 0; i < std::min(lists[kOriginal].size(), lists[kPatched].size()); ++i) {
+    if (are_alike(lists[kOriginal][i], lists[kPatched][i])) continue;
+    const Type &ours = *lists[kOriginal][i]->type, &theirs = *lists[kPatched][i]->type;
+    are_kept = false;
+    are_resized = are_resized && ours.is_number() && ours.kind == theirs.kind;
+    are_widened = are_widened && are_resized && ours.size < theirs.size;
   }
-  if (is_unique &&
-      pairing.by_type.size() == std::min(lists[kOriginal].size(), lists[kPatched].size()))
-    return pairing;
-  // With as many as before, one has only changed its type.
-  return {.is_by_place = lists[kOriginal].size() == lists[kPatched].size()};
+  if (are_kept) return {};
+  auto by_type = pair_by_type(lists);
+  if (by_type.empty())
+    return {.is_in_doubt = !are_widened && lists[kOriginal].size() != lists[kPatched].size()};
+  std::vector<std::ptrdiff_t> places;
+  for (const Field* field : lists[kOriginal]) {
+    if (by_type.contains(field))
+      places.push_back(std::ranges::find(lists[kPatched], by_type[field]) -
+                       lists[kPatched].begin());
+  }
+  if (are_resized) return {.is_in_doubt = !are_widened || std::ranges::is_sorted(places)};
+  return {std::move(by_type)};
 }
 
 }  // namespace
@@ -434,15 +436,13 @@ void Matches::match_fields(Match& parent) {
   const Type& original = parent.original();
   const Type& patched = parent.patched();
   const TuplePairing tuples = pair_tuples(original, patched);
-  if (!tuples.is_by_place && tuples.by_type.empty()) {
-    parent.is_compatible = parent.same_bytes = false;
-    return;
-  }
+  const bool is_by_place = tuples.by_type.empty();
+  parent.is_paired_in_doubt = tuples.is_in_doubt;
   size_t next_patched = 0;
   for (const Field& field : original.fields) {
-    if (!tuples.is_by_place && !tuples.by_type.contains(&field)) continue;
+    if (!is_by_place && !tuples.by_type.contains(&field)) continue;
     const Field* other =
-        tuples.is_by_place ? namesake_of(field, original, patched) : tuples.by_type.at(&field);
+        is_by_place ? namesake_of(field, original, patched) : tuples.by_type.at(&field);
     const bool is_gone = other == nullptr;
     if (is_gone) {
       // A new name in its place, with its type, is taken for its new name.

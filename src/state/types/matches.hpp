@@ -51,6 +51,7 @@ struct Match {
   bool must_move = false;  // A hand-over has to give its values other places.
   // Its `element` is of structs with two names, or of which only one is trivial.
   bool has_retyped_element = false;
+  bool is_paired_in_doubt = false;  // A tuple's `members` go by place, and might as well not.
 
   const Type& original() const { return *types[kOriginal]; }
   const Type& patched() const { return *types[kPatched]; }

@@ -164,6 +164,11 @@ def test_a_commit_that_only_tunes_an_older_bug_into_play_is_not_named(tmp_path: 
     assert " c2 (Zoë)" not in done.stdout
 
 
+def test_the_ends_may_be_named_from_head(tmp_path: Path) -> None:
+    project = Project(tmp_path, (), BUG, (), ()).record()
+    assert answer(project.bisect(*project.check, good="HEAD~4", bad="HEAD"))[0] == "c2"
+
+
 def test_the_older_commit_is_listed_with_it(tmp_path: Path) -> None:
     project = Project(tmp_path, (), ("return 6;", "return hits == 6 ? 1 : 6;"), (), FIELD, (),
                       ("++hits", "hits += 2"), ()).record()

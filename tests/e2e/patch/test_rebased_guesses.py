@@ -179,3 +179,10 @@ def test_a_session_that_a_patch_took_over_is_rebased(shop):
     shop.tickrec("rerun", shop.play(old, 100, lead=50), "--take-over", "--build", patch, "--trust",
                  "--", BIN / "duel-server", old, "", folder := shop.new_folder(), 40)
     rebase(shop, shop.marked_file_in(folder), later, [])
+
+
+def test_a_check_need_not_suit_the_builds_own_world(shop):
+    source = world("std::vector<int> foes;", "if (n == 100) foes = {5}; if (n == 280) foes[0] = 0;",
+                   headers=["vector"])
+    old, new = shop.build_all(source, edited(source, "n == 100", "n == 250"))
+    rebase(shop, shop.play(old, 300, lead=100), new, shop.check("expect(w.foes[0] + 0 > 0)"))

@@ -83,19 +83,19 @@ CASES = {
                      "std::get<int>(score) = 5, std::get<long>(score) = 7;",
                      "std::get<int>(score) * 10 + std::get<long>(score)",
                      ("<int, long>", "<bool, int, long>")),
-    "reordered_tuple": ("", "std::tuple<int, long> score;",
-                        "std::get<int>(score) = 5, std::get<long>(score) = 7;",
-                        "std::get<int>(score)", ("<int, long>", "<long, int>")),
+    "reordered_tuple": ("", "std::tuple<int, float> score;",
+                        "std::get<int>(score) = 5, std::get<float>(score) = 7;",
+                        "std::get<int>(score)", ("<int, float>", "<float, int>")),
     "widened_tuple": ("", "std::tuple<int, short> score;",
                       "std::get<0>(score) = 5, std::get<1>(score) = 7;",
                       "std::get<0>(score) * 10 + std::get<1>(score)",
                       ("<int, short>", "<long, short, int>")),
     "tuples_new_element": ("", "std::tuple<int, long> score{1, 2};", "", "0 /* sum */",
-                           ("<int, long> score{", "<short, int, long> score{9, ",
-                            "/* sum */", "+ std::get<short>(score)")),
-    "swapped_pair": ("", "std::pair<int, long> score;",
-                     "std::get<int>(score) = 5, std::get<long>(score) = 7;",
-                     "std::get<int>(score)", ("<int, long>", "<long, int>")),
+                           ("<int, long> score{", "<float, int, long> score{9, ",
+                            "/* sum */", "+ std::get<float>(score)")),
+    "swapped_pair": ("", "std::pair<int, float> score;",
+                     "std::get<int>(score) = 5, std::get<float>(score) = 7;",
+                     "std::get<int>(score)", ("<int, float>", "<float, int>")),
     "arrays_in_a_vector": ("struct Slot { int owner = -1; }; constexpr int kSlots = 4;",
                            "std::vector<std::array<Slot, kSlots>> bags;", "bags.resize(2);",
                            "bags[1][kSlots - 1].owner", ("kSlots = 4", "kSlots = 8")),
@@ -137,8 +137,10 @@ def test_rebase_fills_a_new_container_as_its_constructor_does(shop):
      "std::variant<Walk, Run> gait;", "gait = Walk{3};",
      ("Walk", "Stroll", "<Stroll, Run>", "<Swim, Run, Stroll>"), "more than one new one"),
     ("", "std::tuple<int, int> score{1, 2};", "",
-     ("<int, int> score{", "<bool, int, int, int> score{true, 0, "), "World::score")],
-    ids=["queue", "variant", "tuple"])
+     ("<int, int> score{", "<bool, int, int, int> score{true, 0, "), "World::score"),
+    ("", "std::tuple<int, long> score{1, 2};", "", ("<int, long>", "<long, int>"),
+     "is which")],
+    ids=["queue", "variant", "tuple", "swapped_or_resized"])
 def test_what_nothing_pairs_is_refused(shop, before, members, early, edits, words):
     old, new = builds(shop, before, members, early, "0", edits)
     assert words in rebase(shop, old, new, INCONCLUSIVE)["reason"]
@@ -166,3 +168,12 @@ def test_a_scripts_tuned_number_goes_to_its_own_entry(shop, top, early, seen, ed
     new = shop.build(edited(host, *WIND), script.replace(top, edited(top, *edit)))
     rebased, own = seen_after_rebase(shop, shop.build(host, script), new, "lua.seen")
     assert rebased == own
+
+
+@pytest.mark.parametrize("before, after", [
+    ("int, float", "long, float, int"), ("int, float, long", "long, float"),
+    ("int, long", "long, int"), ("int, int", "long, int, bool")])
+def test_a_patch_that_only_resizes_a_tuples_elements_makes_no_difference(shop, before, after):
+    source = world(f"std::tuple<{before}> score;",
+                   "std::get<0>(score) += 2, std::get<1>(score) += 1;", headers=["tuple"])
+    assert shop.try_patch(source, before, after)["verdict"] == "equivalent"
