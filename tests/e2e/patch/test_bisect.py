@@ -160,8 +160,7 @@ def test_a_change_before_the_window_is_not_put_down_to_a_later_one(tmp_path: Pat
 def test_a_commit_that_only_tunes_an_older_bug_into_play_is_not_named(tmp_path: Path) -> None:
     project = Project(tmp_path, ("return 6;", "return hits == 6 ? 1 : 6;"),
                       ("++hits", "hits += 2")).record()
-    done = run(*project.command(), *project.check, env=project.env, cwd=project.folder, code=None)
-    assert " c2 (Zoë)" not in done.stdout
+    assert " c2 (Zoë)" not in project.run(*project.check, code=INCONCLUSIVE).stdout
 
 
 def test_the_ends_may_be_named_from_head(tmp_path: Path) -> None:
