@@ -7,10 +7,10 @@ Kind: re-run. State: partly fixed.
 
 **Cause.** Only opens that could not write were recorded, and `glob` went to libc's own folders.
 
-**Fix.** To open a plain file for update, without making, emptying or appending to it, now counts as reading. `glob` goes through the recorded calls.
-A file that is opened with `O_CREAT` or "a+" stays the machine's, and **what a constructor reads from it is still not recorded**. Loggers open theirs so, and their threads need a real descriptor.
-To record its content and give a re-run a real copy was considered, but the sandbox has no disk that keeps bytes.
+**Fix.** `glob` goes through the recorded calls. **What a constructor reads from a file that it may write is still not recorded.**
+To open a plain file for update was made to count as reading, and the tester's case then passed. Another model tester broke that: a saver's thread lost every write to such a file in the live room (engine-thread-loses-writes), and a lock on it made the mark fail to load (engine-lock-never-reruns).
+A loss is worse, so it was undone. Such a file needs a real descriptor. What is left to try is to record its content and give a re-run a real copy, for which the sandbox would need a disk that keeps bytes.
 
-**Cost.** A thread outside the world can no longer use a plain file that a constructor opened for update.
+**Cost.** None that is known.
 
-**Test.** `test_what_a_constructor_reads_is_given_again` in `tests/e2e/replay/test_engines_files.py`, seen to fail without the fix. Its case `made_if_missing` is expected to fail.
+**Test.** `test_what_a_constructor_reads_is_given_again` in `tests/e2e/replay/test_engines_files.py`, with `glob`, seen to fail without the fix. Its other cases are expected to fail. `test_a_thread_may_write_and_lock_what_a_constructor_opened_for_update` shows what the first try broke.

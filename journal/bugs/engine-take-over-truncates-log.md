@@ -9,7 +9,8 @@ Kind: loss. State: fixed.
 
 **Fix.** They first offer each change to the loader. In a take-over that makes it in the new room's folders, and when serving it only pretends to. A constructor still gets a real descriptor.
 To make such files the world's own was rejected, since a logger's thread could not use them.
+At first a served re-run got an empty file, and died as it touched a mapping of it (engine-serve-shared-map-crashes). It now gets a copy in memory.
 
-**Cost.** None that is known. A path in an `OutsideWorld` scope or on another thread is still the machine's own, as the manual says. The engine must be built again.
+**Cost.** A served re-run copies each file that a constructor opens for update. A path in an `OutsideWorld` scope or on another thread is still the machine's own, as the manual says. The engine must be built again.
 
 **Test.** `test_only_the_live_room_writes_its_log` and `test_a_constructor_that_runs_again_changes_none_of_the_rooms_files` in `tests/e2e/replay/test_engines_files.py`, seen to fail without the fix.

@@ -38,8 +38,6 @@ class FileChanges {
   uint64_t others_turns() const { return others_turns_; }
   // For each question of an engine's constructors: see is_constructors_version().
   void note_constructors_turn();
-  // What they write is no change of a step's, since they do it again in a restored process.
-  void forget_constructors_writes() { changes_.clear(); }
   void set_others_turns(uint64_t turns) { others_turns_ = turns; }
   // After how many of them the path, as the step has left it so far, had that version.
   std::optional<uint64_t> turns_of(std::string_view path, uint64_t version) const;

@@ -1,7 +1,9 @@
 // Calls that go by a path alone, and open nothing.
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "base/error.hpp"
 #include "game/io/calls.hpp"
@@ -46,12 +48,19 @@ std::string words_for(const IoQuestion& change) {
   return fmt::format("{} {}", static_cast<int>(change.kind), change.version);
 }
 
-// What is opened is a new file in memory, and any other change only seems to work.
-int64_t pretend_change(Request request, const char* path) {
-  if (request != Request::kOpen) return 0;
-  if (struct stat found{}; stat(path, &found) == 0 && !S_ISREG(found.st_mode)) return -ENOSYS;
-  const int fd = memfd_create("tickrec-unkept", MFD_CLOEXEC);
-  return fd >= 0 ? fd : -errno;
+// The game gets a file in memory, with whatever it could read of the real one.
+int64_t pretend_to_open(const char* path, int flags) {
+  struct stat found{};
+  if (stat(path, &found) == 0 && !S_ISREG(found.st_mode)) return -ENOSYS;
+  Fd copy(memfd_create("tickrec-unkept", MFD_CLOEXEC));
+  if (!copy) return -errno;
+  if ((flags & O_ACCMODE) != O_WRONLY && (flags & O_TRUNC) == 0) {
+    const Fd original(::open(path, O_RDONLY | O_CLOEXEC));
+    while (original && sendfile(copy.get(), original.get(), nullptr, found.st_size) > 0) {
+    }
+    lseek(copy.get(), 0, SEEK_SET);
+  }
+  return copy.release();
 }
 
 }  // namespace
@@ -59,7 +68,8 @@ int64_t pretend_change(Request request, const char* path) {
 int64_t constructors_change(IoSource& io, const IoCall& call) {
   const auto request = static_cast<Request>(call.size);
   MachineFiles& machine = io.state.machine;
-  if (io.state.is_served) return pretend_change(request, call.path);
+  if (io.state.is_served)
+    return request == Request::kOpen ? pretend_to_open(call.path, call.file->flags) : 0;
   if (!machine.former_folders().is_in_use()) return -ENOSYS;
   switch (request) {
     case Request::kOpen:

@@ -152,7 +152,6 @@ int64_t keep_draw(IoSource& io, const IoCall& call) {
 int64_t constructors_input(IoSource& io, const IoCall& call) {
   IoState& state = io.state;
   io.settle_runs();
-  state.changes.forget_constructors_writes();
   if (call.number == 0) return state.changes.set_others_turns(0), 0;
   state.changes.note_constructors_turn();
   io.recall_first_answers(call);

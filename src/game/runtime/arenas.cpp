@@ -9,9 +9,10 @@
 #include <cstring>
 #include <new>
 
-#include "game/runtime/constructors_output.hpp"
 #include "game/runtime/shared_pages.hpp"
 
+REAL(close);
+REAL(openat);
 REAL(mmap);
 REAL(munmap);
 REAL(mprotect);
@@ -140,10 +141,10 @@ void* map_in_process(void* address, size_t size, int access, int flags, int fd, 
   constexpr size_t kMostCopiedBytes = 256 << 20;
   const bool is_shared = (flags & MAP_SHARED) != 0;
   if (was_opened_by_constructor(*file) && (is_shared || size > kMostCopiedBytes)) {
-    const int real = open_in_process(AT_FDCWD, file->path, file->handle.flags | O_CLOEXEC, 0);
+    const int real = __real_openat(AT_FDCWD, file->path, O_RDONLY | O_CLOEXEC);
     if (real < 0) return MAP_FAILED;
     void* const pages = __real_mmap(address, size, access, flags, real, offset);
-    close(real);
+    __real_close(real);
     return pages;
   }
   if (!is_page(reinterpret_cast<void*>(offset))) return refuse(EINVAL);

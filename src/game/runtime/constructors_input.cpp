@@ -1,9 +1,6 @@
 #include "game/runtime/constructors_input.hpp"
 
-#include <sys/stat.h>
-
 #include <string_view>
-#include <utility>
 
 namespace tickrec::ingame {
 namespace {
@@ -27,21 +24,12 @@ ConstructorsInput::ConstructorsInput() {
 
 ConstructorsInput::ConstructorsInput(int folder, const char* path, int open_flags) {
   const bool only_reads = (open_flags & (O_ACCMODE | O_CREAT | O_PATH)) == O_RDONLY;
-  const bool updates = (open_flags & (O_ACCMODE | O_CREAT | O_TRUNC | O_APPEND)) == O_RDWR;
-  if ((!only_reads && !updates) || !may_begin() || is_device(path)) return;
-  with_whole_path(folder, path, [&](const char* whole) {
-    begin(whole);
-    FileStatus status{};
-    if (updates && is_in_effect_ && status_of(whole, true, status) == 0 && !S_ISREG(status.mode))
-      end();
-    return int64_t{0};
-  });
+  if (!only_reads || !may_begin() || is_device(path)) return;
+  with_whole_path(folder, path, [this](const char* whole) { return begin(whole), int64_t{0}; });
 }
 
-ConstructorsInput::~ConstructorsInput() { end(); }
-
-void ConstructorsInput::end() {
-  if (std::exchange(is_in_effect_, false)) process.takes_input = false;
+ConstructorsInput::~ConstructorsInput() {
+  if (is_in_effect_) process.takes_input = false;
 }
 
 void ConstructorsInput::begin(const char* subject) {

@@ -12,14 +12,12 @@ namespace tickrec::ingame {
 class ConstructorsInput {
  public:
   ConstructorsInput();  // For a call that has no path.
-  // To open a plain file that is there, to read and write it in place, counts as reading.
   ConstructorsInput(int folder, const char* path, int open_flags = O_RDONLY);
   ConstructorsInput(const ConstructorsInput&) = delete;
   ~ConstructorsInput();
 
  private:
   void begin(const char* subject);
-  void end();
 
   bool is_in_effect_ = false;
 };

@@ -87,18 +87,10 @@ def test_a_constructor_that_runs_again_changes_none_of_the_rooms_files(shop, tmp
         assert [(elsewhere / name).read_text() for name in ("log.old", "link")] == ["log", "c"]
 
 
-READERS = {
-    "fstream": ('std::fstream("rules").get()', "'a'"),
-    "to_update": ('getc(fopen("rules", "r+"))', "'a'"),
-    "descriptor": ('first_byte(open("rules", O_RDWR))', "'a'"),
-    "and_writes_back": ("""[] { std::fstream file("rules"); const int old = file.get();
-                                file.seekp(0) << 'b' << std::flush;
-                                return old + std::ifstream("rules").get(); }()""", "'a' + 'b'"),
-    "glob": ('[] { glob_t found{}; glob("r*s", 0, nullptr, &found); return found.gl_pathc; }()', 1)}
-
-
 @pytest.mark.parametrize("value, wanted", [
-    *(pytest.param(*case, id=name) for name, case in READERS.items()),
+    pytest.param('[] { glob_t found{}; glob("r*s", 0, nullptr, &found); return found.gl_pathc; }()',
+                 1, id="glob"),
+    pytest.param('std::fstream("rules").get()', "'a'", id="for_update", marks=known_issue),
     pytest.param('first_byte(open("rules", O_RDWR | O_CREAT, 0644))', "'a'", id="made_if_missing",
                  marks=known_issue)])
 def test_what_a_constructor_reads_is_given_again(shop, tmp_path, value, wanted):
@@ -118,6 +110,29 @@ def test_a_constructors_pipe_and_shared_file_stay_the_machines(shop, tmp_path):
         void* shared = mmap(0, 1, PROT_WRITE, MAP_SHARED, open("rules", O_RDWR), 0);"""))
     assert (tmp_path / "room/rules").read_text() == "z"
     assert shop.json("rerun", file)["verdict"] == "identical"
+
+
+def test_a_thread_may_write_and_lock_what_a_constructor_opened_for_update(shop, tmp_path):
+    game = build(shop, engine("", """if (tickrec::OutsideWorld outside; n == 1) {
+          std::thread([] { putc('z', scores), fflush(scores); }).join();
+        }
+        if (shared != MAP_FAILED) sink = *(char*)shared;""", HEADERS + """#include <sys/file.h>
+        #include <thread>
+        FILE* scores = fopen("rules", "r+");
+        int locked = flock(open("rules", O_RDWR), LOCK_EX | LOCK_NB);
+        void* shared = mmap(0, 1, PROT_WRITE | PROT_READ, MAP_SHARED, open("rules", O_RDWR), 0);
+        volatile char sink;"""))
+    file = shop.play(game, 100, lead=50)
+    assert (tmp_path / "room/rules").read_text() == "z"
+    assert shop.json("rerun", file)["verdict"] == "identical"
+    run_server(shop, file, game, "--serve")
+
+
+def test_to_map_a_constructors_file_leaks_no_descriptor(shop):
+    shop.play(build(shop, engine("", """munmap(mmap(0, 1, PROT_READ, MAP_SHARED, pack, 0), 1);
+        tickrec::OutsideWorld outside;
+        if (std::distance(fs::directory_iterator("/proc/self/fd"), {}) > 200) abort();""",
+                                 HEADERS + 'int pack = open("rules", O_RDONLY);')), 300)
 
 
 def mapped(flags):
