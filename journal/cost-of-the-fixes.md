@@ -45,10 +45,32 @@ The demo's commands were timed from the line that announces each to the next suc
 Two figures were worse in every run of the candidate than in any of 0.2.0: the slowest unmarked restore, by about 0.5 s, and the demo's plain re-run, by about 30 ms. Neither was traced.
 For every other cost the two ranges meet or overlap.
 
+## Confirming from step 0
+
+The driver gives `--from`, and the demo's patch differs in its window, so neither shows this cost. `bench/patch_loop/run` does.
+f9183b62 and 164f8930 took turns on the same kind of machine, three runs each, on rooms that each had recorded itself:
+
+```sh
+bench/patch_loop/run record loop --rooms reference ashfall --minutes 1 15
+bench/patch_loop/run time loop --rooms reference ashfall --minutes 1 15 --repeats 1
+```
+
+| Seconds | f9183b62 | 164f8930 |
+|---|--:|--:|
+| A harmless patch, the reference room at 1 minute | 2.25, 2.29, 2.31 | 10.3, 10.3, 10.3 |
+| At 15 minutes | 2.24, 2.28, 2.28 | 119, 119, 123 |
+| A harmless patch, Ashfall at 1 minute | 0.86, 0.93, 1.10 | 4.08, 4.12, 4.68 |
+| At 15 minutes | 0.91, 1.04, 1.00 | 43.4, 44.6, 48.1 |
+| A patch that differs, the reference room at 15 minutes | 2.45, 2.52, 2.55 | 2.50, 2.48, 2.54 |
+| The same of Ashfall | 1.00, 1.04, 1.14 | 1.06, 0.99, 1.21 |
+| `prove` of Ashfall's fix at 15 minutes, on 12 cores | 26.1, 22.5, 24.5 | 65.0, 66.7, 88.0 |
+
+Every verdict was the expected one. In the candidate's third run the cores waited 15 s for their host, and in the others under 0.1 s.
+A harmless patch now takes about twice the game's own time for the whole session. Why a proof takes nearly three times as long was not traced: it also plays the session in rooms of other seeds.
+
 ## Not measured
 
-**Confirming a patch from step 0**, which is expected to cost most, is in none of these figures. The driver gives `--from`, which asks only about the window, and the demo's patch differs in its window.
-`bench/patch_loop/run` has harmless patches and no `--from`, so it would show that cost. It was not run. Nor were servers, backups, heavy rooms or the fleet.
+Servers, backups, `rebase`, `bisect`, heavy rooms and the fleet.
 
 ## An earlier candidate
 

@@ -4,10 +4,22 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Lost data
 
+- [A take-over lost the inputs that a server had put and not yet taken](take-over-drops-waiting-inputs.md)
+- [A take-over dropped all datagrams to the server's own service](take-over-cuts-off-backend.md)
+- [`--serve` reset a watcher that was behind](serve-resets-slow-watcher.md)
+- [A recovered value undid a later edit whose ledger came back](recover-undoes-returning-edit.md)
+- [An edit of one field made a backup's other fields seem newer](recover-order-matters.md)
+- [One press purged most of the bin](one-press-purges-the-bin.md)
+- [Marks stayed at two copies while other recorders had room](full-zone-stops-repair.md)
+- [A stand-in cluster's edit was lost when the first site came back](failback-loses-edits.md)
+- [A take-over of an engine emptied the recorded room's file](engine-take-over-truncates-log.md)
+- [An engine's global `std::ofstream` lost every write](engine-global-stream-loses-writes.md)
+- [One damaged object of a widening cost a recovered mark its edits](damaged-widening-costs-edits.md)
+- [A backup exited 0 without a mark whose holders had just returned](backup-misses-returning-holders.md)
 - [Marks that are restored into a full cluster stayed on one disk](undone-marks-stay-on-one-disk.md)
 - [A bin that no longer fitted kept rooms from being recorded](lowered-budget-stops-recording.md)
-- [Losses and holes that no server can know of](what-no-server-can-know.md): **open**
-- [A mark that lost every copy while no gateway ran was not listed as lost](unenrolled-mark-vanishes.md)
+- [Losses and holes that no server can know of](what-no-server-can-know.md): **partly fixed**
+- [A mark that lost every copy while no gateway ran was not listed as lost](unenrolled-mark-vanishes.md): **narrowed**
 - [An undo by state left marks in the bin, and exited 0](undo-by-state-misses-marks.md)
 - [Each press on a disk that was too full purged the bin again](refused-presses-purge-the-bin.md)
 - [A backup did not fit into a new cluster of the same size](recover-overfills-same-cluster.md)
@@ -17,8 +29,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [After a take-over, new files of one name in two folders became one file](new-namesakes-become-one-file.md)
 - [A lost room machine takes a mark's aftermath](lost-machine-takes-aftermath.md): **open**
 - [A room that was killed after a gap got no mark](kill-after-a-gap-has-no-mark.md)
-- [A room that hung while the shares were full seemed to get no mark](hang-with-full-shares.md)
-- [A room that ends while a recorder is tight leaves fewer copies](ended-room-leaves-fewer-copies.md): **open**
+- [A room that hung while the shares were full seemed to get no mark](hang-with-full-shares.md): **not a bug**
+- [A room that ends while a recorder is tight leaves fewer copies](ended-room-leaves-fewer-copies.md)
 - [Released marks kept live ones short of copies](bin-blocks-repair.md)
 - [A backup exited 0 without a mark that only silent recorders knew](backup-misses-unenrolled-mark.md)
 - [Damage in a backup went unreported](verify-skips-released.md)
@@ -56,7 +68,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`exit` did not destroy its thread's `thread_local` objects](exit-skips-thread-locals.md)
 - [Other threads' sleeps never ended once the main loop was behind](end-step-starves-timers.md)
 - [A crash in a level load was saved as a kill](crash-in-load-with-uplink.md)
-- [Two keepers that were left by a drain both went back](two-keepers-both-go-back.md): **open**
+- [Two keepers that were left by a drain both went back](two-keepers-both-go-back.md): **narrowed**
 - [A hang's mark was dropped on a full share](hang-mark-dropped-on-full-share.md)
 - [A mark held no screenshot if its room and uplink were killed in the 10 s after it](killed-pod-mark-keeps-no-screenshots.md)
 - [Nothing was repaired while every gateway was down, and rot could stay unseen for 35 hours](no-repair-without-a-gateway.md): **partly fixed**
@@ -72,7 +84,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A release by filter that broke off could take a mark that was reopened afterwards](interrupted-release-takes-reopened.md)
 - [A recorder that could not call out was "safe to stop", and went on taking marks](mute-drained-recorder-takes-marks.md)
 - [A restored disk let a release by filter take a reopened mark](restored-disk-hides-an-edit.md)
-- [A take-over of a taken-over session lost what the first had written](second-take-over-loses-files.md): **partly fixed**
+- [A take-over of a taken-over session lost what the first had written](second-take-over-loses-files.md)
 - [A release by age took a young mark whose room and holders still had slow clocks](slow-holders-age-a-mark.md)
 - [A take-over's query made the live room's writes fail](take-over-locks-live-database.md)
 - [A release by filter took a mark whose last disk was only not mounted](absent-disk-lets-filter-release.md)
@@ -178,6 +190,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Marks that do not re-run
 
+- [An engine's `thread_local` static gets another random number when it is restored](engine-thread-local-draw-diverges.md): **open**
+- [A restored engine could not read a file that it had opened with `O_CREAT`](engine-load-reopens-never-reruns.md): **partly fixed**
+- [What an engine's constructor read with `std::fstream` or `glob` was not recorded](engine-constructor-fstream-diverges.md): **partly fixed**
 - [An engine lost its old answers when it was taken over, served or rebased](taken-over-engine-lacks-answers.md)
 - [An engine's static start time diverged](static-start-time-diverges.md)
 - [A restored engine's `load` got old or no answers](restored-engine-gets-stale-answers.md)
@@ -251,24 +266,54 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
-- [A harmless patch to a script with a weak table is inconclusive](weak-table-unsettles-harmless-patch.md): **open**
-- [A new field of a rebased mark lacks what earlier steps would have put in it](rebased-field-has-no-past.md): **open**
-- [A rebase leaves the new elements of a longer array as zeros](rebase-zeroes-new-elements.md): **open**
-- [A rebase does not move the elements of a container that an enum indexes](rebase-shuffles-enum-containers.md): **open**
-- [A rebase gives a script's tuned number to an entry that has moved](rebase-retunes-wrong-entry.md): **open**
-- [A rebase pairs a tuple's members by position](rebase-pairs-by-position.md): **open**
-- [A rebase accepts a build that has mended the marked failure, if an earlier one stays](rebase-loses-marked-failure.md): **open**
-- [A rebase converts a short `new[]` array as one object](rebase-leaves-short-array-small.md): **open**
-- [A rebase accepts a build that has mended a cause from before the window](rebase-keeps-latent-cause.md): **open**
-- [A recorded server's modules and their libraries end in another order](modules-end-in-another-order.md): **open**
-- [A batch passes over a check that was made stricter after a rebase](edited-check-passed-over.md): **open**
+- [A take-over gave a new client's packets to an old player](take-over-unconnects-sockets.md)
+- [A patch that left a signal blocked was equivalent](signal-mask-patch-equivalent.md)
+- [A server's leak that was put off by one connection was proved](server-slot-leak-proved.md): **partly fixed**
+- [One more roll of the dice was proved in a game that seeds itself](self-seeded-lucky-roll-proved.md)
+- [A server freed a singleton twice if it opened only the second of two modules](second-module-singleton.md)
+- [Renaming or moving a server's local hid a change to it](renamed-local-hides-change.md)
+- [A recovered mark that diverged raised no alert](recovered-divergence-is-silent.md)
+- [`blame` and `log` reported a crash in a server with outside jobs](outside-job-crashes-tracer.md)
+- [A leak that was put off by one leave was proved, if that player had joined before the window](old-players-leave-proved.md): **partly fixed**
+- [A server that was built again differed at step 0 from its mark of 0.2.0](old-mark-two-libraries.md)
+- [Another file of a module's name was taken for it](module-known-by-its-name.md)
+- [A check passed on a stack variable that was misspelt or removed](misspelt-stack-variable-passes.md)
+- [`clients` called applied inputs lost after a client drew no frame for a while](minimised-inputs-called-lost.md)
+- [A library that two modules need did not get their definitions of its names](library-of-two-modules.md): **partly fixed**
+- [A patch that leaked a reference was "Equivalent"](leaked-reference-equivalent.md): **partly fixed**
+- [A patch that leaked files was "Equivalent"](leaked-file-equivalent.md): **partly fixed**
+- [A server's patch that takes its inputs sooner was "Equivalent"](input-order-patch-called-identical.md)
+- [A take-over does not repeat an engine's `chdir` or `setenv`](engine-take-over-forgets-folder.md): **open**
+- [A take-over gave an engine's static other bytes of `/dev/urandom`](engine-take-over-changes-salt.md)
+- [An engine's global read as its first value in every step](engine-global-reads-first-value.md)
+- [A patch whose constructor sets a variable is "Equivalent"](engine-constructor-setenv-identical.md): **open**
+- [`srand` in an engine's global constructor was lost](engine-constructor-seed-ignored.md)
+- [An engine could not map a file outside its constructors](engine-cannot-map-files.md)
+- [`each` left out the named numbers of a script's list](each-leaves-out-named-numbers.md)
+- [A drain called the last holder of a released mark safe to stop](drain-forgets-released-mark.md)
+- [A crash was proved by a patch to an earlier failure of the check](crash-behind-check-proved.md)
+- [`clients` called a message to everybody lost for a client that had not joined](broadcast-lost-before-join.md)
+- [`backup --state released` copied nothing, and exited 0](backup-skips-chosen-released.md)
+- [A harmless patch "Differed" in a block that Boost.Asio had freed](asio-harmless-field-differs.md)
+- [The API's `blame` took `early=1` and ignored it](api-blame-ignores-early.md)
+- [A harmless patch to a script with a weak table is inconclusive](weak-table-unsettles-harmless-patch.md)
+- [A new field of a rebased mark lacks what earlier steps would have put in it](rebased-field-has-no-past.md): **partly fixed**
+- [A rebase leaves the new elements of a longer array as zeros](rebase-zeroes-new-elements.md)
+- [A rebase does not move the elements of a container that an enum indexes](rebase-shuffles-enum-containers.md)
+- [A rebase gives a script's tuned number to an entry that has moved](rebase-retunes-wrong-entry.md)
+- [A rebase pairs a tuple's members by position](rebase-pairs-by-position.md)
+- [A rebase accepts a build that has mended the marked failure, if an earlier one stays](rebase-loses-marked-failure.md)
+- [A rebase converts a short `new[]` array as one object](rebase-leaves-short-array-small.md)
+- [A rebase accepts a build that has mended a cause from before the window](rebase-keeps-latent-cause.md): **partly fixed**
+- [A recorded server's modules and their libraries end in another order](modules-end-in-another-order.md)
+- [A batch passes over a check that was made stricter after a rebase](edited-check-passed-over.md)
 - [A server's clients timed out in every long play](timeout-idles-long-plays.md): **partly fixed**
 - [A rare marked failure was proved by a patch to another bug](rare-marked-bug-proved.md): **partly fixed**
 - [A server's decoder was not compared in the failing step](new-input-kind-proved.md)
-- [A check reads a derived class's member in place of the base's](hidden-member-misread.md): **open**
+- [A check reads a derived class's member in place of the base's](hidden-member-misread.md)
 - [A server that waits for ever was "Fixed"](frozen-server-proved.md)
-- [Three regressions of the fixes to verdicts](confirmation-blames-graft.md): **partly fixed**
-- [`bisect` names a commit that only tunes an older bug into play](bisect-blames-tuning.md): **open**
+- [Three regressions of the fixes to verdicts](confirmation-blames-graft.md)
+- [`bisect` names a commit that only tunes an older bug into play](bisect-blames-tuning.md): **partly fixed**
 - [`--full-hash` on workers was of another step](split-full-hash-of-another-step.md)
 - [Many widenings made a long session unreachable](widenings-make-session-unreachable.md)
 - [A verdict rests on readings that the room never took](unrecorded-readings-decide.md): **open**
@@ -276,7 +321,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A hang that reads only now and then was blamed on the outside](slow-reading-hang-blamed-outside.md)
 - [A released mark re-ran while the ledger waited for a slow disk](slow-ledger-opens-released-mark.md)
 - [The doctor blamed the game for a call that its container forbids](seccomp-profile-fails-doctor.md)
-- [A harmless edit to a script differs if the script goes by a table's order](script-order-by-address-differs.md): **open**
+- [A harmless edit to a script differs if the script goes by a table's order](script-order-by-address-differs.md): **partly fixed**
 - [F8 said "saved" of a mark that had been released meanwhile](saved-though-released.md)
 - [A byte order mark or a tab dropped a rename](renames-silently-dropped.md)
 - [`rebase` kept old tuned values, and renumbered flags kept their old bits](rebase-keeps-old-values.md): **partly fixed**
@@ -286,12 +331,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Four bugs of servers that are left](open-in-servers.md): **partly fixed**
 - [Neither filter of age found a mark](older-than-misses-marks.md)
 - [An old disk brings a long purged mark back, into the bin](old-disk-revives-forgotten-purge.md): **open**
-- [`rebase` starts a new container empty](new-container-starts-empty.md): **open**
+- [`rebase` starts a new container empty](new-container-starts-empty.md)
 - [Names were not bound, nor libraries loaded, as by the loader](names-not-bound-as-by-the-loader.md)
 - [Moving a field hid a change to it](moved-field-hides-change.md): **partly fixed**
 - [A check passed over a script's `__index` and `__len` functions](metamethods-read-as-nil.md)
 - [A mark lacked a drop that was counted after its aftermath](mark-hides-late-drop.md)
-- [With the start gone, a patch to a static can be "No difference"](lost-start-static-identical.md): **open**
+- [With the start gone, a patch to a static can be "No difference"](lost-start-static-identical.md): **partly fixed**
 - [With the start gone, a patch's own past is unknown](lost-start-hides-earlier-steps.md): **open**
 - [A harmless patch differs by a union's leftovers, a copied struct or a new unit](leftovers-and-units-differ.md): **open**
 - [A server's endless loop passed for the fix of a crash](known-48-hung-server-passes.md)
@@ -302,14 +347,14 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [The doctor called a game unsafe for the crash that its mark records](doctor-blames-recorded-crash.md)
 - [`diff` missed values that no path names](diff-misses-held-values.md)
 - [A released mark re-runs from holders that all missed its release](cut-off-holders-open-released-mark.md): **open**
-- [A check reads a derived class's member where the game reads its base's](check-reads-derived-namesake.md): **open**
+- [A check reads a derived class's member where the game reads its base's](check-reads-derived-namesake.md)
 - [Verdicts ignore capacities, and assume that disks work](capacities-and-disks-assumed.md): **open**
 - [Some of a server's calls did not answer as Linux does](calls-differ-from-linux.md)
 - [A check misread pointers to functions](callback-misread.md)
 - [`blame` names the next line in optimised code](blame-names-next-line.md): **open**
 - [`bisect` named the edge of a shallow clone](bisect-blames-shallow-edge.md)
 - [`bisect` named a commit that only the recorded world made look bad](bisect-blames-harmless-commit.md)
-- [A stream that only appends is said to be at its file's end](appending-stream-is-at-the-end.md): **open**
+- [A stream that only appends is said to be at its file's end](appending-stream-is-at-the-end.md): **partly fixed**
 - [The API took the last of a repeated field](api-takes-repeated-field.md)
 - [After "Compare afresh", blame gave other writes, and a new global could not be read](afresh-blame-loses-globals.md)
 - [A check took 0 for true](zero-passes-expect.md)
@@ -320,7 +365,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`release --undo --state lost` restored the whole bin](undo-by-state-restores-all.md)
 - [`-fdebug-types-section` hid fields](type-units-hide-state.md): **partly fixed**
 - [A sweep counted a rebase as a room](sweep-counts-rebases.md)
-- [A rule does not own up to a session that it never saw](rule-misses-session.md)
+- [A rule did not own up to a session that it never saw](rule-misses-session.md)
 - [A new rule marked incidents that never happened](rule-invents-incidents.md)
 - [`reverse-continue` passed over a hung step](reverse-skips-hung-step.md)
 - [A crash re-ran from an older record of its step, as identical](rescued-crash-keeps-older-record.md)
@@ -332,7 +377,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`rebase` gave a rifle the ammunition of a shotgun](rebase-shuffles-enum-array.md)
 - [A rebased mark no longer tested its bug](rebase-drops-the-bug.md)
 - [A hang that went on reading was blamed on something outside the game](reading-hang-blamed-outside.md)
-- [With no gateway, F8 is refused though three machines have room](press-misses-empty-recorders.md)
+- [With no gateway, F8 was refused though three machines had room](press-misses-empty-recorders.md)
 - [The thread that ends steps took work for waiting, and waiting for work](plain-loop-splits-frame.md)
 - [`diff` and `log` started a patch late](patch-starts-late.md)
 - [The web page showed a failure as a value, and old states as present ones](page-shows-old-states.md)
@@ -352,14 +397,14 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`log` gave an engine's value of the step before](log-path-is-stale.md)
 - [`log --if` of a reference always held](log-condition-always-true.md)
 - [Libraries and modules were not linked as the loader would](libraries-share-private-names.md)
-- [Unrelated exceptions are one group](group-merges-exceptions.md)
+- [Unrelated exceptions were one group](group-merges-exceptions.md)
 - [A graft misaligned a global](graft-misaligns-global.md)
-- [A graft's verdict is not confirmed in the patch's own room](graft-is-not-confirmed.md)
+- [A graft's verdict was not confirmed in the patch's own room](graft-is-not-confirmed.md)
 - [A static that one build folded away was not compared](folded-static-equivalent.md)
 - [A check read a flexible array as empty](flexible-array-reads-empty.md)
 - [A patch's first `rand()` started afresh in a graft](first-rand-starts-afresh.md)
 - [A crash that had become an exit was "Fixed"](exit-proved-as-fix.md)
-- [Some eviction is not logged](eviction-not-logged.md)
+- [Some eviction was not logged](eviction-not-logged.md)
 - [The hooks lost registers](entry-hook-zeroes-register.md)
 - [A proof was of an earlier failure than the marked one](earlier-bug-stands-in.md)
 - [`each` stopped at a hole in a script's table](each-skips-script-entries.md)
@@ -605,6 +650,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Access
 
+- [Behind a proxy, one script with an expired token got everybody 429](proxy-shares-one-limit.md)
 - [A recorder with a slow clock takes an expired token until it hears the keepers](slow-clock-takes-expired-token.md): **open**
 - [One room can fill the share of all](one-room-fills-the-share.md): **open**
 - [Old settings trust a revoked certificate](old-settings-trust-revoked-server.md): **open**
@@ -640,7 +686,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Hangs and crashes
 
-- [A drain waited for ever for released marks](drain-waits-for-the-bin.md): **partly fixed**
+- [A full third zone kept marks from moving](full-zone-stops-balancing.md)
+- [The thread that ends steps hung if it polled through a call and counted its tries](counted-poll-hangs.md): **partly fixed**
+- [A drain waited for ever for released marks](drain-waits-for-the-bin.md)
 - [Gateways wait for a replaced disk that had an unsaved press](replaced-disk-is-waited-for.md): **open**
 - [A press of an old step waited for recorders that would never answer](old-press-waits-too-long.md)
 - [A press of an old step never got its answer if its holders were cut off](old-press-fetches-for-ever.md)
@@ -652,7 +700,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`log` never ended on a hang's mark](log-never-ends.md)
 - [One frozen holder made each re-run take 60 s](frozen-holder-stalls-rerun.md)
 - [Locks on files and streams took all threads for one](file-lock-hangs.md)
-- [A named pipe hangs a server](fifo-console-hangs-server.md)
+- [A named pipe hung a server](fifo-console-hangs-server.md)
 - [Signal masks were ignored](blocked-signal-misses-ppoll.md)
 - [F8 waits for a minute in a room that logs thousands of runs a second](press-waits-behind-an-unpaced-log.md)
 - [A disk that was replaced long ago makes a restart count as a new disk](old-replacement-stops-releases.md)
@@ -721,13 +769,29 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Other promises
 
-- [A true fix is doubted if its bug failed the check twice](twice-failed-true-fix-doubted.md): **open**
+- [During the upgrade from 0.1.0, game servers could not open rooms](upgrade-stops-new-rooms.md)
+- [A tuple that was widened and lengthened was paired by type](tuple-widened-and-appended-differs.md)
+- [A patch that called `syslog` as it crashed was inconclusive](syslog-hides-a-crash.md)
+- [No patch got a verdict on the mark of a server's take-over](server-take-over-takes-no-patch.md)
+- [A request that is repeated across a gateway's upgrade gets 409](request-id-changes-in-upgrade.md): **open**
+- [A rebuild went by one keeper's calendar](rebuild-takes-one-calendar.md)
+- [A rebase failed if its check did not suit the build's own world](rebase-check-errs-on-own-world.md)
+- [A session that a patch had taken over could not be rebased](patched-take-over-cannot-rebase.md)
+- [A test of exports waited for a lead-up that was not due](lead-up-test-failed-once.md)
+- [A mark stayed `short` after `recover` gave up its widening](given-up-widening-stays-short.md)
+- [A nearly full cluster's backup did not fit a cluster of the same size](full-cluster-does-not-fit-back.md)
+- [`backup --prune` could not free a disk with no block left](full-backup-cannot-shelve.md)
+- [No harmless patch from step 0 was equivalent for an engine with a stream](engine-with-streams-inconclusive.md)
+- [Edits used up the room that a full disk kept for releases](edits-use-up-room-for-release.md)
+- [With Clang, a game that drew a real number could not be re-run](clang-random-real-cannot-rerun.md)
+- [`bisect --good HEAD~6` ended in an error](bisect-relative-good-fails.md)
+- [A true fix is doubted if its bug failed the check twice](twice-failed-true-fix-doubted.md)
 - [A backup on a full disk could not be pruned](full-backup-cannot-prune.md)
 - [A true fix is `inconclusive` if its bug cannot be moved](steady-inputs-prove-nothing.md): **open**
-- [An export does not wait for a slow recorder](slow-recorder-makes-export-partial.md): **open**
+- [An export does not wait for a slow recorder](slow-recorder-makes-export-partial.md)
 - [Full shares raised no alert](share-alert-stays-quiet.md)
 - [A server's mark could not be rebased without its start](server-rebase-needs-start.md)
-- [A server that calls `strptime` or `statfs` cannot be re-run](server-calls-not-recorded.md): **open**
+- [A server that calls `strptime` or `statfs` cannot be re-run](server-calls-not-recorded.md)
 - [A recovered mark took no check if a later widening was lost](recovered-mark-unusable-after-lost-widening.md)
 - [`recover` refused every missing mark while a recorder was down](recover-needs-every-recorder.md)
 - [A check refused a 0 that the game takes for true](present-zero-refused.md)
@@ -748,10 +812,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`bisect` left the checkout detached when its terminal closed](bisect-hang-up-loses-branch.md)
 - [A server with a Unix listener could not be taken over](take-over-stale-unix-socket.md)
 - [A take-over sent to the recorded clients](take-over-sends-to-old-clients.md)
-- [The routes of a mark and a session lack `drops`](show-has-fields-that-route-lacks.md)
+- [The routes of a mark and a session lacked `drops`](show-has-fields-that-route-lacks.md)
 - [A profiler no longer found a game's names](profiler-loses-names.md)
 - [A peek did not wait, and a second group replaced the first](peek-does-not-wait.md)
-- [The web page loses some messages and answers, and does not fit a narrow window](page-has-rough-edges.md)
+- [The web page lost some messages and answers, and did not fit a narrow window](page-has-rough-edges.md)
 - [`log` could not index a vector](log-cannot-index-vector.md)
 - [A batch that could not run left the last green JUnit file](junit-stays-green.md)
 - [A full zone keeps spare copies, and a recorder over its budget](full-zone-keeps-spares.md)
@@ -777,7 +841,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [No patch could be tried on a game with a global that is aligned to 2 MiB](aligned-global-blocks-patches.md)
 - [Two sound checks are errors](check-refuses-plain-lua.md)
 - [A test of the list's focus failed once under load](focus-test-failed-once.md): **partly fixed**
-- [Pages of the manual contradicted each other, and some tests passed without running](manual-contradictions.md): **partly fixed**
+- [Pages of the manual contradicted each other, and some defaults were guarded only by a warning](manual-contradictions.md): **partly fixed**
 - [Write marks could add over 2 ms to a step by design](marks-pass-two-ms-by-design.md): **partly fixed**
 - [A proof's fifth long play repeated a game's own way to leave](own-leave-repeated.md): **partly fixed**
 - [A script's 0 could not be compared with false](scripts-zero-refused-beside-false.md)
