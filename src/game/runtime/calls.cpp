@@ -155,12 +155,17 @@ void save() {
   keep_engines_time();
 }
 
-// The log says whether the room did so, which one of 0.2.0 did not.
+// Their seed may be an address, so a re-run takes the room's, and only says if its own is another.
+// A room of 0.2.0 logged none, and started with no seed.
 void keep_constructors_rand() {
-  uint8_t is_kept = is_live_room() ? 1 : 0;
-  ask_loader(is_kept != 0 ? Request::kLogState : Request::kRecallState, "its constructors' dice", 0,
-             &is_kept, sizeof is_kept);
-  if (is_kept != 0) world_header().rand = process.constructors_rand;
+  RandState& rand = world_header().rand;
+  if (is_live_room()) {
+    std::memcpy(&rand, &process.constructors_rand, sizeof rand);
+    ask_loader(Request::kLogState, kDiceSubject, 0, &rand, sizeof rand);
+  } else if (ask_loader(Request::kRecallState, kDiceSubject, 0, &rand, sizeof rand) > 0 &&
+             rand != process.constructors_rand) {
+    ask_loader(Request::kLogState, kOtherDiceSubject, 0);
+  }
 }
 
 void create(const Exchange& call) {

@@ -124,6 +124,10 @@ constexpr size_t kFileSystemTypeAt = 88;
 // For kLogState: the standard streams' formats before a step, and after one that changed them.
 constexpr const char* kConsoleSubject = "its console";
 constexpr const char* kChangedConsoleSubject = "its changed console";
+// The RandState that an engine's constructors have left. A re-run logs the second if its own
+// differs.
+constexpr const char* kDiceSubject = "its constructors' dice";
+constexpr const char* kOtherDiceSubject = "the seed that its constructors gave rand()";
 
 // For kRecallDraw and kKeepDraw.
 constexpr const char* kStaticsSubject = "its statics";

@@ -18,20 +18,32 @@ constexpr size_t kLargestOverIpv6 = 65'527;
 Lasting<std::set<wire::Address>> former_clients;
 // The server sent to these before it heard from them, so they are its services and not its clients.
 Lasting<std::set<wire::Address>> services;
-constexpr size_t kMostServices = 4096;
+// The latest that spoke first, and that their sockets no longer know.
+Lasting<std::set<wire::Address>> forgotten_clients;
+Lasting<std::list<wire::Address>> order_of_forgetting;
+constexpr size_t kMostRemembered = 4096;
 
 void note_if_service(const wire::Address& address) {
-  if (services->size() < kMostServices && !services->contains(address) &&
+  if (services->size() < kMostRemembered && !services->contains(address) &&
+      !forgotten_clients->contains(address) &&
       std::ranges::none_of(Socket::all(),
                            [&](const auto& socket) { return socket.second->has_heard(address); }))
     services->insert(address);
+}
+
+void note_forgotten(const wire::Address& address) {
+  if (services->contains(address) || !forgotten_clients->insert(address).second) return;
+  order_of_forgetting->push_back(address);
+  if (order_of_forgetting->size() <= kMostRemembered) return;
+  forgotten_clients->erase(order_of_forgetting->front());
+  order_of_forgetting->pop_front();
 }
 
 class DatagramSocket final : public Socket {
  public:
   explicit DatagramSocket(int family) : Socket(family, SOCK_DGRAM) {}
   ~DatagramSocket() override {
-    for (const auto& [client, address] : addresses_) route_client(client, 0);
+    while (!addresses_.empty()) forget(addresses_.begin()->first);
   }
 
   uint32_t events() const override {
@@ -136,6 +148,7 @@ class DatagramSocket final : public Socket {
     for (const auto& [address, client] : std::map(clients_)) {
       services->contains(address) ? forget(client) : void(former_clients->insert(address));
     }
+    former_clients->insert(forgotten_clients->begin(), forgotten_clients->end());
     if (!is_port()) {
       set_up_.local = {};
     } else if (remote_.size > 0) {
@@ -144,6 +157,7 @@ class DatagramSocket final : public Socket {
   }
 
   void forget(uint32_t client) {
+    note_forgotten(addresses_.at(client));
     clients_.erase(addresses_.at(client));
     addresses_.erase(client);
     route_client(client, 0);

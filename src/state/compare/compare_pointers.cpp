@@ -163,6 +163,14 @@ bool may_mean_the_same(Walk& walk, const Type* target, Both<const elf::Symbol*> 
               : kept == symbols[kPatched] && kept->address != symbols[kOriginal]->address);
 }
 
+// __dso_handle, which each exit handler keeps. It has no size, and so no symbol, but points to
+// itself.
+bool is_programs_handle(const Program& program, uint64_t address) {
+  return address >= ingame::kRuntimeAddress && address < ingame::kGlobalsAddress &&
+         program.file().from(address).starts_with(
+             BytesView(reinterpret_cast<const char*>(&address), sizeof address));
+}
+
 // At least one of them is to code or to a constant.
 void compare_constant_pointers(Walk& walk, const Match* pointer, uint64_t address,
                                Both<uint64_t> values) {
@@ -173,6 +181,9 @@ void compare_constant_pointers(Walk& walk, const Match* pointer, uint64_t addres
                              texts_of(walk, pointer, values));
   }
   if (builds.are_alike(values[kOriginal], values[kPatched], walk.worlds[kPatched], target)) return;
+  if (is_programs_handle(builds.program(kOriginal), values[kOriginal]) &&
+      is_programs_handle(builds.program(kPatched), values[kPatched]))
+    return;
   const Walk::Texts texts = texts_of(walk, pointer, values);
   const auto symbols =
       for_both([&](Side side) { return builds.program(side).file().symbol_at(values[side]); });

@@ -274,3 +274,19 @@ def test_a_thread_local_static_keeps_its_random_number(shop):
     step = "static thread_local const int salt = rand(); drops = {salt};"
     game = build(shop, engine("", step, FILES))
     shop.tickrec("rerun", shop.play_without_start(game, 2200, lead=50))
+
+
+ADDRESS = "long(&::printf) >> 12 ^ long(malloc(1)) >> 12"
+
+
+@pytest.mark.parametrize("seed, patched, codes", [
+    ("7", "8", [1, 5]), (ADDRESS, None, [0, 5]),
+    pytest.param(ADDRESS, None, [0], marks=pytest.mark.xfail(strict=True, raises=AssertionError,
+                                                             reason="a known issue"))],
+    ids=["patched", "address", "address with a verdict"])
+def test_a_rerun_takes_the_seed_that_the_rooms_constructors_gave(shop, seed, patched, codes):
+    source = engine("", "drops = {rand()};", FILES + f"int seeded = (srand({seed}), 0);")
+    patch = edited(source, "drops = {rand()};", "if (n == 9999) puts(\"\"); drops = {rand()};",
+                   f"srand({seed})", f"srand({patched or seed})")
+    assert shop.tickrec("rerun", play(shop, source), "--from", 0, "--build", build(shop, patch),
+                        code=None).returncode in codes

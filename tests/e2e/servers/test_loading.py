@@ -133,3 +133,11 @@ def test_a_module_has_what_it_took_from_an_archive_for_its_library(servers, of_s
           rule="int rule(void) { return 7; }", base="int rule(void); int ask() { return rule(); }",
           game="int ask(void); int play(void) { return ask(); }")
     expect_as_plain(servers, [f"--module={servers.folder}/game1.so"], "n1 p1")
+
+
+def test_dlsym_gives_a_librarys_own_function_that_a_later_one_outranks(servers):
+    shell(servers, """$CC -shared -DN=1 game.c -o game1.so; $CC -shared -DN=2 game.c -o libother.so
+          echo >base.c; $CC -shared base.c -L. -Wl,--no-as-needed -l:game1.so $HERE -o libbase.so
+          $CXX "-DFOLDER=\\"$PWD\\"" main.c -L. -Wl,--no-as-needed -lbase -lother $HERE -o server
+          """, main=MAIN, game="int play(void) { return N; }")
+    expect_as_plain(servers, [f"--module={servers.folder}/game1.so"], "n1 p1")

@@ -214,6 +214,31 @@ def test_a_take_over_goes_on_sending_to_the_servers_service(servers, own):
             continue
 
 
+def test_but_not_to_a_client_whose_socket_was_made_again(servers):
+    live = servers.start_recording(build(servers, """
+        int main(int, char** words) {
+          here.sin_port = htons(atoi(words[1]));
+          int port = open_port(SOCK_DGRAM);
+          sockaddr_in player;
+          puts("port 1"), recvfrom(port, bytes, 1, 0, (sockaddr*)&player, &size);
+          close(port), port = open_port(SOCK_DGRAM);
+          """ + FRAMES + """ {
+            sendto(port, &frame, sizeof frame, 0, (sockaddr*)&player, size);
+            if (recv(port, bytes, 1, MSG_DONTWAIT) == 1) printf("heard %d\\n", frame);
+          }
+        }"""), port := free_ports())
+    number_after("port", live)
+    with bound_socket() as player:
+        for _ in range(2):
+            player.sendto(b"h", ("127.0.0.1", port))
+            player.recv(9)
+        take_over_after("heard", servers, live)
+        servers.started[-1].stop()
+        player.sendto(b"end", player.getsockname())
+        frames = [int.from_bytes(sent, "little") for sent in iter(lambda: player.recv(9), b"end")]
+    assert frames == sorted(set(frames))
+
+
 def test_a_take_over_has_the_inputs_that_were_waiting(servers):
     live = servers.start_recording(build(servers, """
         int main() {
