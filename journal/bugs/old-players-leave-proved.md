@@ -7,10 +7,11 @@ Kind: wrong answers. State: partly fixed.
 
 **Cause.** A player leaves in each lap of a long play only if its join is known, and joins were read only from the window's start.
 
-**Fix.** If the window has such a leave, the kept log is read for the joins.
+**Fix.** If such a leave comes in the last second before the failure, the kept log is read for its join, and one more long play repeats both.
+The first fix did so for every leave, in all long plays. A model tester showed that this doubted true fixes in a game that takes joins only in its lobby (old-player-rejoins-closed-lobby).
 
 **What stays.** The join may be gone with the session's start. A made-up one could have data that no room would accept. To doubt each such proof would refuse true fixes of bugs at a leave, which are proved today.
 
-**Cost.** That proof reads the session's log once more, and so does each worker that plays for it.
+**Cost.** A true fix of a bug at a leave may be `inconclusive` if the game ignores a late join. That proof reads the session's log once more, and so does each worker that plays for it.
 
 **Test.** `tests/e2e/checks/test_obligations.py::test_long_plays_repeat_the_leave_of_a_player_who_joined_before_the_window`. What stays has an expected failure in `tests/e2e/checks/test_open_luck.py`.

@@ -1,5 +1,5 @@
 # Renaming or moving a server's local hid a change to it
-Kind: wrong answers. State: fixed.
+Kind: wrong answers. State: partly fixed.
 
 **Found by** the generated servers of `tests/generated`, in their first 24 cases.
 
@@ -11,7 +11,8 @@ Kind: wrong answers. State: fixed.
 After a play from step 0, pointers to a stack go by the variables that they lead to.
 A compiler drops a local that never changes. If the other build then changes it, that is a doubt, as it is for a static.
 
-**What stays.** A local that is dropped and also renamed or made static looks like new state. The generated servers had such cases by chance, and their parts were changed so that the original's value varies.
+**What stays.** A local that is renamed and also gets another type looks like new state, and has an expected failure. The first fix took all numbers for one type, and a model tester's harmless edits became `inconclusive`.
+So does one that is dropped and also renamed or made static look like new state. The generated servers had such cases by chance, and their parts were changed so that the original's value varies.
 
 **Cost.** A patch that removes a local of a waiting function, and adds an unrelated one of that type, is `inconclusive`.
 

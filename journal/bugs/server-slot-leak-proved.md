@@ -7,9 +7,10 @@ Kind: wrong answers. State: partly fixed.
 
 **Cause.** A server's long plays repeated decoded inputs and packets, but no connection.
 
-**Fix.** One more long play repeats the connections that the window accepts, with their packets and under new numbers. It is played if one of them ends in the window. A failure counts only if the same steps without them pass.
+**Fix.** One more long play repeats the connections that the window accepts, with their packets and under new numbers. It is played if one of them ends in the window. A failure counts only if the same steps without them pass, and if it comes both with the recorded inputs repeated and with none.
+The first fix had only the latter, and so played leaves without arrivals in a server that decodes those (returning-visits-crash-true-fix).
 
-**What stays.** Those laps have no decoded inputs, since a player who comes back may get another number. A connection from before the window is not repeated, nor is a typed line, a signal or a backend's reply. So a leak that needs one of those can still be [put off](rare-bug-is-proved.md).
+**What stays.** A leak that needs the inputs too is missed, since a player who comes back may get another number. A connection from before the window is not repeated, nor is a typed line, a signal or a backend's reply. So a leak that needs one of those can still be [put off](rare-bug-is-proved.md).
 
 **Cost.** One long play, for such a server.
 

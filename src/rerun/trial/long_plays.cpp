@@ -100,19 +100,27 @@ bool Plays::read_log(Recording& recording, StepRange steps,
   return true;
 }
 
-// A player can leave in each lap only if it can come back, and most have joined long before.
+bool Plays::is_just_before_the_bug(Step step) const {
+  return step <= terms_.failure && step + session_.steps_per_second() > terms_.failure;
+}
+
+// A player can leave in each lap only if it can come back, and most have joined long before. A game
+// may take no joins by now, so only a leave that may have set the bug off is worth that.
 void Plays::learn_joins_of_leavers(Recording& recording) {
-  Joins known = earlier_joins_, older;
-  bool lacks_one = false;
+  Joins known = earlier_joins_;
+  std::set<uint32_t> leavers;
   for (const StepRecord& record : window_.records) {
     note_joins(record, known);
-    for (const Action& action : unpack_actions(record.actions))
-      lacks_one |= action.kind == TICKREC_ACTION_LEAVE && !known.contains(action.client);
+    for (const Action& action : unpack_actions(record.actions)) {
+      if (action.kind == TICKREC_ACTION_LEAVE && !known.contains(action.client) &&
+          is_just_before_the_bug(record.step))
+        leavers.insert(action.client);
+    }
   }
-  if (!lacks_one || terms_.steps.first == Step(0)) return;
-  if (read_log(recording, {Step(0), terms_.steps.first},
-               [&](const StepRecord& record) { note_joins(record, older); }))
-    earlier_joins_.merge(older);
+  if (leavers.empty() || terms_.steps.first == Step(0)) return;
+  read_log(recording, {Step(0), terms_.steps.first},
+           [&](const StepRecord& record) { note_joins(record, joins_of_leavers_); });
+  std::erase_if(joins_of_leavers_, [&](const auto& join) { return !leavers.contains(join.first); });
 }
 
 // Whether the session's log, which may be long, has what could be the game's own joins or leaves.
@@ -255,12 +263,38 @@ PlayResult Plays::try_repeating_the_trigger(Contenders& lane, size_t number) con
     result = try_long_play(lane, number, {.repeated_kinds = trigger_kinds_});
   if (!result.ending.is_failure() && !doubtful_kinds_.empty())
     result = try_repeating_the_doubtful(lane, number);
+  if (!result.ending.is_failure()) result = try_repeating_the_join(lane, number);
   if (!result.ending.is_failure()) result = try_repeating_the_packets(lane, number);
   return result.ending.is_failure() ? result : try_repeating_the_visits(lane);
 }
 
+// A player who joins just before the bug, and stays, joins only once in the other long plays. Here
+// it leaves as each lap ends. One who leaves just before the bug comes back, however old its join.
+PlayResult Plays::try_repeating_the_join(Contenders& lane, size_t number) const {
+  std::set<uint32_t> newcomers;
+  for (const StepRecord& record : window_.records | std::views::drop(1)) {
+    const bool is_near = is_just_before_the_bug(record.step);
+    for (const Action& action : unpack_actions(record.actions)) {
+      if (action.kind == TICKREC_ACTION_JOIN && is_near) newcomers.insert(action.client);
+      if (action.kind == TICKREC_ACTION_LEAVE) newcomers.erase(action.client);
+    }
+  }
+  if (newcomers.empty() && joins_of_leavers_.empty()) return {};
+  Joins joins = earlier_joins_;
+  joins.insert(joins_of_leavers_.begin(), joins_of_leavers_.end());
+  std::deque<StepRecord> lap = delay(window_.records, window_.records.size(), 0);
+  lap.back().actions.clear();
+  for (const uint32_t client : newcomers)
+    append_action(lap.back().actions, {.kind = TICKREC_ACTION_LEAVE, .client = client});
+  PlayResult result =
+      try_laps(lane, {stamps_.renewed(nudge_in_laps(lap, joins, kLaps * window_.steps, number)),
+                      "when a player leaves and comes back again and again"});
+  return result.ending.is_failure() ? result : PlayResult();
+}
+
 // A server may leak something with each connection. Its players may have other numbers when they
-// come back, so the later laps have no inputs. A failure counts only if the connections bring it.
+// come back, or it may need their inputs to let them in. So a failure counts only if it comes both
+// with those inputs and without, and not without the connections.
 PlayResult Plays::try_repeating_the_visits(Contenders& lane) const {
   if (!server_wire::Config::is_a_servers(session_.config())) return {};
   const size_t recorded = window_.records.size();
@@ -272,6 +306,12 @@ PlayResult Plays::try_repeating_the_visits(Contenders& lane) const {
       try_patch(lane, {*std::move(records), "when its clients connect again and again"},
                 Excuse::kStopInThatStep);
   if (!result.ending.is_failure()) return {};
+  Play as_recorded = result.play;
+  for (size_t index = recorded; index < as_recorded.records.size(); ++index) {
+    if (index % recorded != 0)
+      as_recorded.records[index].actions = window_.records[index % recorded].actions;
+  }
+  if (!run(lane.patched, as_recorded).is_failure()) return {};
   const Ending alone = run(lane.patched, idle);
   return alone.kind == kFinished || alone.step > result.ending.step ? result : PlayResult();
 }

@@ -34,6 +34,16 @@ Doubt doubt_about(const Unrecorded& unrecorded) {
                 "--from 0, what earlier steps used is known too."};
 }
 
+Doubt doubt_about_inputs(Step step) {
+  return {
+      Doubt::Kind::kDecoder,
+      fmt::format("in step {} the patch gives other bytes to tickrec_put_input(), or takes them "
+                  "sooner, but a re-run can only take the inputs that the live room decoded.",
+                  step),
+      "Make the change after tickrec_take_input(), or record the patched server. If "
+      "an input has padding, clear it."};
+}
+
 class PatchedPair {
  public:
   PatchedPair(Recording& recording, const Trial& trial, const PatchedStart& start,
@@ -141,12 +151,25 @@ class PatchedPair {
           !original_.has_taken_undecoded_in(step))
         doubt_other_inputs(step);
       if (!original_.replay && !patched_.replay) return;
+      if (report_.first_difference) end_at_other_inputs(step);
       look_at(step);
+      if (report_.first_difference && report_.first_difference->step == step)
+        end_at_other_inputs(step + 1);
       if (step < trial_.steps.last && has_played_enough(step)) {
         report_.unplayed = {step + 1, trial_.steps.last};
         return;
       }
     }
+  }
+
+  // Rule 36: for as long as the patch sends what the live room did, the recorded packets are still
+  // its own, and so is what it decodes. Nothing is known from the step in which it takes others.
+  void end_at_other_inputs(Step unknown) {
+    if (report_.first_other_messages || !original_.replay || !patched_.replay ||
+        original_.replay->answer().decoded_inputs() == patched_.replay->answer().decoded_inputs())
+      return;
+    report_.cut_short = {unknown, doubt_about_inputs(patched_.replay->step())};
+    patched_.replay.reset();
   }
 
   void require_time_for_slow_step(Step step) const {
@@ -304,15 +327,7 @@ class PatchedPair {
   }
 
   // Rule 36: the patch goes on to take the live room's inputs, and not those that it has decoded.
-  void doubt_other_inputs(Step step) {
-    report_.doubt = {
-        Doubt::Kind::kDecoder,
-        fmt::format("in step {} the patch gives other bytes to tickrec_put_input(), or takes them "
-                    "sooner, but a re-run can only take the inputs that the live room decoded.",
-                    step),
-        "Make the change after tickrec_take_input(), or record the patched server. If "
-        "an input has padding, clear it."};
-  }
+  void doubt_other_inputs(Step step) { report_.doubt = doubt_about_inputs(step); }
 
   // Such a setting is outside the world, so no hash covers it.
   void note_other_setting(Step step) {

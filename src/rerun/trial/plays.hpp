@@ -133,6 +133,7 @@ class Plays {
   Play long_play(size_t number, const Meanings& meanings = {}) const;
   bool read_log(Recording& recording, StepRange steps,
                 const std::function<void(const StepRecord&)>& note) const;
+  bool is_just_before_the_bug(Step step) const;
   void learn_joins_of_leavers(Recording& recording);
   void learn_laps(Contenders& lane);
   bool ignores_repeated_inputs(Contender patched) const;
@@ -147,6 +148,7 @@ class Plays {
                          uint64_t steps_later) const;
   PlayResult try_repeating_the_trigger(Contenders& lane, size_t number) const;
   PlayResult try_repeating_the_packets(Contenders& lane, size_t number) const;
+  PlayResult try_repeating_the_join(Contenders& lane, size_t number) const;
   PlayResult try_repeating_the_visits(Contenders& lane) const;
   PlayResult try_repeating_the_doubtful(Contenders& lane, size_t number) const;
 
@@ -162,7 +164,8 @@ class Plays {
   Script window_, new_room_;
   Play whole_session_;
   Joins earlier_joins_;
-  OwnStays own_stays_;  // Empty until they are learnt.
+  Joins joins_of_leavers_;  // Older still, of those who leave just before the bug.
+  OwnStays own_stays_;      // Empty until they are learnt.
   std::atomic<uint64_t> done_ = 0;
 
   // The first play that needs each of these makes it.

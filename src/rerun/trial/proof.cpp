@@ -57,7 +57,8 @@ Proof judge_failed_check(Recording& recording, const Report& report) {
 bool leaves_the_rest_to_other_plays(Recording& recording, const Report& report) {
   const std::optional<Step> failure = report.original.first_failure();
   return server_wire::Config::is_a_servers(recording.session().config()) && failure &&
-         *failure < report.cut_short.value().step &&
+         report.cut_short.value().why.kind != Doubt::Kind::kDecoder &&
+         *failure < report.cut_short->step &&
          report.steps.last <= last_step_of_other_plays(recording, *failure);
 }
 

@@ -86,7 +86,8 @@ void SideBySide::note_settings() {
       patched_.step(),
       {Doubt::Kind::kSetting,
        fmt::format("after step {} {}, which later steps may depend on.", patched_.step(), *unlike),
-       "Nothing else differs in these steps. Change that setting in a patch of its own."}};
+       "Nothing else differs in these steps. Change that setting in a patch of its own. If it is a "
+       "field that does not matter, leave it out with --ignore."}};
 }
 
 }  // namespace tickrec::rerun

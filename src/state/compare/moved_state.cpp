@@ -18,6 +18,18 @@ bool points_to_struct(const Type& type) {
          type.element->kind == Kind::kStruct;
 }
 
+// Whether values of one could be kept in the other, or in what it holds.
+bool may_hold_the_same(const Type& one, const Type& other) {
+  const auto innermost = [](const Type* type) {
+    while (type->element != nullptr && !type->is_string() && type->kind != Kind::kText &&
+           type->kind != Kind::kVariant && !type->is_number())
+      type = type->element;
+    return type;
+  };
+  const Type *ours = innermost(&one), *theirs = innermost(&other);
+  return !(ours->is_number() && theirs->is_string()) && !(ours->is_string() && theirs->is_number());
+}
+
 void add_behind(const Field& pointer, std::vector<Variable> targets, std::vector<Variable>& all) {
   for (Variable& one : targets) {
     one.name = pointer.name + "." + one.name;
@@ -214,7 +226,8 @@ std::optional<std::string> MovedState::uncompared() const {
     for (const Variable& ours : all) {
       if (std::ranges::any_of(std::views::split(ours.name, '.'), was_compared)) continue;
       for (auto [next, last] = by_name.equal_range(last_name(ours.name)); next != last; ++next) {
-        if (!ours.is_part || !next->second.is_part)
+        if ((!ours.is_part || !next->second.is_part) &&
+            may_hold_the_same(*ours.type, *next->second.type))
           return printable(
               fmt::format("{} is only in the original, and may have become the patch's {}",
                           ours.name, next->second.name));

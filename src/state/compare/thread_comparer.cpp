@@ -54,6 +54,18 @@ std::vector<Variable> fields_of_thread(const Program& program) {
   return fields;
 }
 
+// The addresses of a frame's own words, and of its registers.
+std::vector<uint64_t> places_of(const std::vector<Frame>& frames, size_t index) {
+  const Frame& frame = frames[index];
+  std::vector<uint64_t> places(frame.registers.begin(), frame.registers.end());
+  std::erase(places, 0);
+  for (uint64_t at = frame.begin; at + 2 * kWordBytes <= frame.end; at += kWordBytes) {
+    if (index + 1 == frames.size() || std::ranges::count(frames[index + 1].registers, at) == 0)
+      places.push_back(at);
+  }
+  return places;
+}
+
 uint64_t mask_of(uint8_t bytes) {
   uint64_t mask = 0;
   for (uint64_t byte = 0; byte < kWordBytes; ++byte)
@@ -153,8 +165,7 @@ void ThreadComparer::pair_renamed_locals() {
     });
   }
   const auto thread_and_type = [](const Local& local) {
-    return fmt::format("{} {}", thread_of(local),
-                       local.type->is_number() ? "" : types::describe(*local.type));
+    return fmt::format("{} {}", thread_of(local), types::describe(*local.type));
   };
   pair_by(thread_and_type);
   for (const Side side : kSides) {
@@ -342,8 +353,10 @@ void ThreadComparer::compare_frame(const Frames& frames, Both<size_t> index, boo
                       frame.next - (symbol != nullptr ? symbol->address : 0));
   };
   if (only_saves_registers(function_of(kOriginal, ours))) return;
-  if (shape_of(kOriginal, ours) != shape_of(kPatched, theirs))
+  if (shape_of(kOriginal, ours) != shape_of(kPatched, theirs)) {
+    if (!is_interrupted) compare_numbers_of(frames, index);
     return compare_blocks_of(frames, index);
+  }
   std::vector<Both<uint64_t>> words;
   for (uint64_t offset = 0; ours.begin + offset + 2 * kWordBytes <= ours.end;
        offset += kWordBytes) {
@@ -370,20 +383,53 @@ void ThreadComparer::compare_frame(const Frames& frames, Both<size_t> index, boo
   }
 }
 
+// Changed code keeps its numbers elsewhere, and an optimiser may split a variable or leave it with
+// no name. So each that has no partner, and has changed since the first step, must be somewhere in
+// the other's frame. Two floats may share a word, so they go by halves.
+void ThreadComparer::compare_numbers_of(const Frames& frames, Both<size_t> index) {
+  constexpr uint64_t kHalfBytes = sizeof(uint32_t);
+  Both<std::set<uint32_t>> held{{{0}, {0}}}, changed;
+  for (const Side side : kSides) {
+    const Frame& frame = (*frames[side])[index[side]];
+    if (is_runtimes(walk_.builds.program(side), frame)) return;
+    FrameLiveness& liveness = side == kOriginal ? *liveness_ : *patched_liveness_;
+    for (const uint64_t at : places_of(*frames[side], index[side])) {
+      const uint64_t word = walk_.worlds[side].read(at);
+      const uint64_t mask = mask_of(liveness.live_bytes(*frames[side], index[side], at));
+      const bool is_address = ingame::is_on_thread_stack(word) || walk_.worlds[side].has(word) ||
+                              walk_.builds.program(side).holds(word);
+      for (uint64_t offset = 0; offset < kWordBytes; offset += kHalfBytes) {
+        const bool is_paired = local_at(side, at + offset) != nullptr;
+        const auto half = static_cast<uint32_t>((is_paired ? word : word & mask) >> 8 * offset);
+        held[side].insert(half);
+        const uint32_t first =
+            first_halves_[side].try_emplace({frame.next, at + offset}, half).first->second;
+        // One that the patch adds, removes or moves is for MovedState.
+        const bool is_lone = std::ranges::any_of(lone_locals_[side], [&](const Variable& local) {
+          return at + offset - local.offset < local.type->size;
+        });
+        if (!is_paired && !is_lone && !is_address && half != first) changed[side].insert(half);
+      }
+    }
+  }
+  if (std::ranges::includes(held[kOriginal], changed[kPatched]) &&
+      std::ranges::includes(held[kPatched], changed[kOriginal]))
+    return;
+  const std::string name = fmt::format(
+      "(a value that {} keeps)", function_of(kOriginal, (*frames[kOriginal])[index[kOriginal]]));
+  const Walk::Within thread(walk_, PathPart{thread_name_});
+  const Walk::Within unnamed(walk_, PathPart{name});
+  walk_.is_unsettled("it has no name, and only one build has its number",
+                     [] { return Both<std::string>(); });
+}
+
 // Changed code keeps its words elsewhere. The blocks that they start are paired by size and order.
 void ThreadComparer::compare_blocks_of(const Frames& frames, Both<size_t> index) {
   auto blocks = for_both([&](Side side) {
-    const Frame& frame = (*frames[side])[index[side]];
     FrameLiveness& liveness = side == kOriginal ? *liveness_ : *patched_liveness_;
-    std::vector<uint64_t> places(frame.registers.begin(), frame.registers.end());
-    for (uint64_t at = frame.begin; at + 2 * kWordBytes <= frame.end; at += kWordBytes) {
-      if (index[side] + 1 == frames[side]->size() ||
-          std::ranges::count((&frame + 1)->registers, at) == 0)
-        places.push_back(at);
-    }
     std::map<uint64_t, std::set<uint64_t>> by_size;
-    for (const uint64_t at : places) {
-      if (at == 0 || local_at(side, at) != nullptr) continue;
+    for (const uint64_t at : places_of(*frames[side], index[side])) {
+      if (local_at(side, at) != nullptr) continue;
       const std::optional<Block> block =
           walk_.worlds[side].blocks().at(walk_.worlds[side].read(at));
       if (block && liveness.live_bytes(*frames[side], index[side], at) != 0)
@@ -505,9 +551,12 @@ void ThreadComparer::compare_pointers_to_stacks(Both<uint64_t> values) {
   const bool are_equal = values[kOriginal] == values[kPatched];
   if (are_equal && walk_.builds.has_same_addresses()) return;
   walk_.graph.reads(ingame::kThreadStacksAddress, 1);
-  if (are_equal && std::ranges::any_of(
-                       kSides, [&](Side side) { return local_at(side, values[side]) == nullptr; }))
-    return;
+  if (are_equal) {
+    const auto locals = for_both([&](Side side) { return local_at(side, values[side]); });
+    if (locals[kOriginal] == nullptr || locals[kPatched] == nullptr ||
+        locals[kOriginal]->key == locals[kPatched]->key)
+      return;
+  }
   auto texts = for_both([&](Side side) {
     const Local* const local = local_at(side, values[side]);
     if (local == nullptr) return std::string("a place on a stack");

@@ -35,6 +35,7 @@ class ThreadComparer {
   void compare_settings(Both<uint64_t> threads);
   bool compare_places(Both<const Parked*> threads);
   void compare_frame(const Frames& frames, Both<size_t> index, bool is_interrupted);
+  void compare_numbers_of(const Frames& frames, Both<size_t> index);
   void compare_blocks_of(const Frames& frames, Both<size_t> index);
   void compare_local(const Both<Local>& locals);
   Both<uint64_t> without_variables(uint64_t address, Both<uint64_t> values) const;
@@ -64,6 +65,8 @@ class ThreadComparer {
   size_t wait_digest_ = 0;  // The same. It changes whenever that thread has run.
   // By call and address: that digest, and both values, when a temporary there first differed.
   std::map<std::pair<uint64_t, uint64_t>, std::pair<size_t, Both<uint64_t>>> unequal_temporaries_;
+  // By call and address: what a changed function first had there.
+  Both<std::map<std::pair<uint64_t, uint64_t>, uint32_t>> first_halves_;
   bool is_last_step_ = false;
   std::optional<std::string> other_progress_;
 };

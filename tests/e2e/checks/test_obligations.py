@@ -127,6 +127,30 @@ def test_long_plays_repeat_the_leave_of_a_player_who_joined_before_the_window(sh
                        *shop.check(NO_HARM)) == ["inconclusive", "proved"]
 
 
+@pytest.mark.parametrize("leave, late_join", [(2800, "continue"), (2900, "abort()")])
+def test_but_a_game_that_takes_no_late_joins_is_not_blamed_for_them(shop, leave, late_join):
+    game = world("int harm = 0, players = 0;", f"""
+        for (const auto& action : actions) {{
+          if (action.kind == TICKREC_ACTION_JOIN && n > 9) {late_join};
+          players += action.kind == TICKREC_ACTION_JOIN ? 1 : -1;
+        }}
+        harm = players < 0 || n == 2900;""", headers=["cstdlib"])
+    assert verdicts_of(shop, game, [(" || n == 2900", "")], 3000,
+                       [(5, JOIN, 1, "x"), (leave, LEAVE, 1, "x")],
+                       *shop.check(NO_HARM)) == ["proved"]
+
+
+def test_and_the_join_of_one_who_is_still_there_at_the_mark(shop):
+    game = world("int harm = 0, seats = 0;", """
+        for (const auto& action : actions)
+          if (action.kind == TICKREC_ACTION_JOIN) harm = ++seats > 4;""")
+    visits = [(10 * client + kind, kind, client, "x") for client in range(1, 5)
+              for kind in (JOIN, LEAVE)]
+    assert verdicts_of(shop, game, [("> 4", "> 5"), ("> 4", "< 0")], 3000,
+                       [*visits, (2900, JOIN, 5, "x")],
+                       *shop.check(NO_HARM)) == ["inconclusive", "proved"]
+
+
 SPOILT = world("int harm = 0, weapon = 1;", """
     if (n == 100) weapon = 0;
     harm = actions.size() > 0 && weapon == 0;""")

@@ -62,3 +62,41 @@ def test_nor_does_a_compiler_that_drops_one_which_the_original_never_changes(des
     patch = optimised(edited(game, "(frame == 30) score += 0",
                              "(frame > 30) score = 3 * score + frame"))
     desk.tickrec("rerun", file, "--build", patch, "--to", 35, code=INCONCLUSIVE)
+
+
+@pytest.mark.parametrize("compiler", ["gcc", "clang-19"])
+def test_nor_does_one_that_splits_a_struct_of_a_changed_loop(desk, compiler):
+    game = """#include <stdio.h>
+        #include <tickrec/server.h>
+        volatile int frame;
+        __attribute__((noinline)) int hits(void) { return ++frame % 3; }
+        int main(void) {
+          struct { float x; long health; } boss = {0, 1000};
+          while (frame < 40) boss.health -= hits() * 2, boss.x += 0.5f, tickrec_end_step();
+          tickrec_mark(1, "tester", ""), tickrec_end_step();
+          printf("%ld %g", boss.health, boss.x); /* more */
+        }"""
+    rerun = "rerun", desk.record(build(desk, game, compiler, "-O2")).file, "--to", 30, "--build"
+    for change in ("* 2", "* 50"), ("0.5f,", "0.5f, boss.x *= 3,"):
+        desk.tickrec(*rerun, build(desk, edited(game, *change), compiler, "-O2"), code=INCONCLUSIVE)
+    desk.tickrec(*rerun, build(desk, edited(game, "/* more */", 'puts("");'), compiler, "-O2"))
+
+
+@pytest.mark.parametrize("old, new", [
+    ("struct { int hp, mp; } game = {0};", "struct { long pad[2]; int hp, mp; } game = {0};"),
+    ("int hits = 1;", "_Bool is_verbose = 0;")], ids=["new_field", "other_type"])
+def test_but_a_harmless_edit_to_its_locals_passes(desk, old, new):
+    game = edited(SERVER, "long score = 0;", """struct { int hp, mp; } game = {0};
+        int* health = &game.hp;
+        int hits = 1;
+        long score = 0;""")
+    desk.tickrec("rerun", desk.record(build(desk, game)).file, "--build",
+                 build(desk, edited(game, old, new)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_local_that_is_renamed_and_retyped_hides_no_change(desk):
+    file = desk.record(build(desk, SERVER)).file
+    patch = build(desk, edited(SERVER, "long score", "unsigned points",
+                               "score += 7", "points += 8"))
+    assert desk.json("rerun", file, "--build", patch, code=None)["verdict"] == "inconclusive"

@@ -84,6 +84,18 @@ def test_but_a_fix_may_go_on_to_inputs_that_the_crashed_room_never_took(desk):
     desk.tickrec("prove", file, "--build", build(desk, edited(game, "++*partner", "++position")))
 
 
+def test_the_decoder_still_counts_after_a_value_has_differed(desk):
+    game = edited(SERVER, "== 10 ? 200 : 1", "== 10 ? 200 : frames == 30 ? 7 : 1",
+                  "position += move;", "position = move;")
+    check = desk.folder / "small.lua"
+    check.write_text("function check(w) expect(w.position < 10) end")
+    prove = "prove", desk.record(build(desk, game)).file, "--check", check, "--build"
+    fix = edited(game, "position = move;", "position = move == 200 ? 0 : move;")
+    desk.tickrec(*prove, build(desk, fix))
+    sprinting = build(desk, edited(fix, "return byte", "return byte == 7 ? 14 : byte"))
+    assert "step 29" in desk.json(*prove, sprinting, code=INCONCLUSIVE)["explanation"]
+
+
 @pytest.mark.parametrize("call, path", [
     ("sigprocmask(SIG_BLOCK, &stop, 0)", "signals.blocked"),
     ("pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, 0)", "refuses_cancel")])
@@ -227,8 +239,8 @@ int main(void) {
 }"""
 
 
-def test_a_long_play_has_the_clients_connect_again(desk):
-    server = desk.start_recording(build(desk, VISITED))
+def record_visits(desk, source):
+    server = desk.start_recording(build(desk, source))
     port = int(wait_until(lambda: re.search(r"port (\d+)\n", server.output.read_text()),
                           "it listens")[1])
     for _ in range(5):
@@ -237,8 +249,21 @@ def test_a_long_play_has_the_clients_connect_again(desk):
             client.shutdown(socket.SHUT_WR)
             client.recv(1)
     server.wait_with_descendants()
-    larger, fix = (desk.json("prove", session_in(server.folder), "--build",
-                             build(desk, edited(VISITED, *edit)), code=None)
+    return session_in(server.folder)
+
+
+def test_a_server_that_lets_its_players_in_by_an_input_is_not_blamed_for_their_visits(desk):
+    game = edited(VISITED, "int seats;", "int seats, players;", "1);) {}", "1);) ++players;",
+                  "client = -1;\n    if (count == 1)",
+                  "client = -1, --players < -30 ? __builtin_trap() : (void)0;\n    if (count == 1)")
+    desk.tickrec("prove", record_visits(desk, game), "--build",
+                 build(desk, edited(game, "abort()", "seats = 0")))
+
+
+def test_a_long_play_has_the_clients_connect_again(desk):
+    file = record_visits(desk, VISITED)
+    larger, fix = (desk.json("prove", file, "--build", build(desk, edited(VISITED, *edit)),
+                             code=None)
                    for edit in [("> 4", "> 9"), ("abort()", "seats = 0")])
     assert larger["verdict"] == "inconclusive" and "connect again" in larger["reason"]
     assert fix["verdict"] == "proved", fix["explanation"]
