@@ -105,16 +105,20 @@ $1 == "hide" || $1 == "export" && file == 0 { keeper[$2] = 0 }
 $1 == "symbol" && $2 !~ /^tickrec_/ {
   type[file, $2] = $3
   size[file, $2] = $5
+  if ($3 == "T" && offers(file, $2)) has_strong_definition[$2]
   names[file, ++name_count[file]] = $2
   if ($2 ~ /^__wrap_/) delete kind[file, $2]
   if (offers(file, $2) && (is_needed[file] || $3 == "u") && !($2 in keeper)) keeper[$2] = file
 }
 
 END {
-  # No slot can stand for a thread-local, or for a variable whose address is among a file's data.
+  # No slot can stand for a thread-local, or for an address among a file's data. An inline function
+  # is the same in each file, so it had better have one address.
   for (key in how) {
     split(key, parts, SUBSEP)
-    if (how[key] == "fixed" && root_count[parts[1]] > 1 && !(parts[2] in is_function)) pinned[parts[2]]
+    is_inline = defines(parts[1], parts[2]) && !(parts[2] in has_strong_definition)
+    if (how[key] == "fixed" && root_count[parts[1]] > 1 && (!(parts[2] in is_function) || is_inline))
+      pinned[parts[2]]
   }
   for (key in names) {
     split(key, parts, SUBSEP)

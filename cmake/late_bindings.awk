@@ -13,11 +13,16 @@ function own(file, what) { return "tickrec_file_" file "_" what }
 
 function is_lazy(file, name) { return how[file, name] == "lazy" }
 
+# A function whose address is among the file's data has its jump's address throughout that file. Its
+# slot then has that for good, and the jump goes through another.
+function slot_to_fill(file, name) { return own(file, (how[file, name] == "fixed" ? "target." : "slot.") name) }
+
 function add_slot(file, name,    slot, jump, lazy) {
   slot = own(file, "slot." name)
   jump = own(file, "jump." name)
   lazy = own(file, "lazy." name)
-  object(slot, ".tickrec.outside, \"aw\", @progbits, unique, " ++slot_count, ".quad 0\n")
+  if (slot != slot_to_fill(file, name)) constant(slot, ".quad " jump "\n")
+  object(slot_to_fill(file, name), ".tickrec.outside, \"aw\", @progbits, unique, " ++slot_count, ".quad 0\n")
   put(file, "slots", "--add-symbol " slot "=1,weak")  # objcopy would drop a 0.
   if (!(name in is_function)) return
   put(file, "slots", "--add-symbol " jump "=1,weak")
@@ -25,7 +30,7 @@ function add_slot(file, name,    slot, jump, lazy) {
   printf ".section .text.%s, \"ax\"\n.globl %s\n.hidden %s\n.type %s, @function\n", jump, jump, jump, jump
   printf "%s:\n.cfi_startproc\n", jump
   if (is_lazy(file, name)) printf "lea %s(%%rip), %%r11\ncall tickrec_note_lazy_call\n", lazy
-  printf "jmp *%s(%%rip)\n.cfi_endproc\n.size %s, . - %s\n", slot, jump, jump
+  printf "jmp *%s(%%rip)\n.cfi_endproc\n.size %s, . - %s\n", slot_to_fill(file, name), jump, jump
 }
 
 # The address of a list of the files that define a unique name. The program never looks one up.
@@ -47,7 +52,7 @@ function add_binding(file, name, root,    definer, rest, row) {
   if (definer < 0 || !is_late(definer) || name in is_systems) return
   rest = is_unique(definer, name) ? rivals_of(name) : 0
   if ((file, name) in has_slot) {
-    rest = rest ", " own(file, "slot." name) ", " linked_name(holder(definer, name), name) ", "
+    rest = rest ", " slot_to_fill(file, name) ", " linked_name(holder(definer, name), name) ", "
     rest = rest (is_lazy(file, name) && name in is_function ? own(file, "lazy." name) : 0)
   } else if (definer != file || is_unique(definer, name)) {
     rest = rest ", 0, 0, 0"

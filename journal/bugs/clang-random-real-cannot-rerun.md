@@ -8,6 +8,7 @@ Kind: refusal. State: fixed.
 **Cause.** libstdc++ counts its generator's bits with two logarithms. GCC works them out as it compiles, and Clang calls libc, whose result depends on the processor.
 
 **Fix.** The runtime has its own `logl`, in 128 bits of software. musl's would not do, as it uses the same instruction.
+Its series at first ran until the sum stayed the same, which hung a game that rounds upwards (logl-hangs-rounding-up).
 
 **Cost.** Games must be rebuilt. It is slower than libc's, unless its argument is near a power of two, as those of the distributions are.
 

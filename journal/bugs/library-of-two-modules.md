@@ -14,8 +14,11 @@ A copy of the library for each module was rejected, since the second module must
 
 The generated servers no longer avoid such graphs. They then showed that a library lacked an archive's member which its first link had taken only for another library's sake. That is mended too.
 
-**What is still open.** A thread-local, or a variable whose address is in the library's data, is the library's own in all of them. Its address would have to be written into constants, or into the offsets of thread-locals, which lie outside the world.
+A model tester then found that a function in the library's data had the address of its jump, and its own in the library's code (library-function-has-two-addresses).
+If it is inline, all now use the library's. Any other has its jump's address throughout the library.
+
+**What is still open.** A module that overrides such a function has another address for it than the library has. A thread-local, or a variable whose address is in the library's data, is the library's own in all of them. Its address would have to be written into constants, or into the offsets of thread-locals, which lie outside the world.
 
 **Cost.** Such a call takes a few more instructions.
 
-**Test.** In `tests/e2e/servers/test_loading.py`: `test_a_library_takes_names_from_the_module_that_loaded_it`, seen to fail without the fix. `test_so_it_does_a_thread_local` is expected to fail.
+**Test.** In `tests/e2e/servers/test_loading.py`: `test_a_library_takes_names_from_the_module_that_loaded_it`, seen to fail without the fix. `test_a_library_takes_a_thread_local_from_its_module` is expected to fail, and so is the last case of `test_a_function_in_a_librarys_table_has_one_address`.

@@ -9,11 +9,10 @@ namespace {
 // log((1 + ratio) / (1 - ratio)), for a ratio of a third at most.
 constexpr __float128 series_of(__float128 ratio) {
   __float128 sum = ratio, power = ratio;
-  for (int odd = 3;; odd += 2) {
-    const __float128 next = sum + (power *= ratio * ratio) / odd;
-    if (next == sum) return 2 * sum;
-    sum = next;
-  }
+  // Not until the sum stays the same, which it never does if the game rounds upwards.
+  for (int odd = 3; power * power > ratio * ratio * 0x1p-240; odd += 2)
+    sum += (power *= ratio * ratio) / odd;
+  return 2 * sum;
 }
 
 constexpr __float128 kLogOfTwo = series_of(__float128{1} / 3);

@@ -91,8 +91,12 @@ def test_clang_may_draw_real_numbers(shop, option):
         if (logl(ten) != 0x9.35d8dddaaa8ac17p-2L || logl(near) != 0xf.ffffffffffffff8p-64L ||
             logl(small) != -16400 * 0xb.17217f7d1cf79acp-4L || !std::isinf(logl(zero)))
           abort();
+        for (const int mode : {FE_UPWARD, FE_DOWNWARD, FE_TONEAREST}) {
+          if (fesetround(mode), fabsl(logl(ten) + logl(1 / ten)) > 0x1p-59) abort();
+        }
         if (n == 1) roll = std::uniform_real_distribution<double>()(dice);
-        """, headers=["cmath", "random"]), compiler="clang++-19", options=[option])
+        """, headers=["cfenv", "cmath", "random"]), compiler="clang++-19",
+                      options=[option])
     file = shop.play(game, 10)
     assert shop.json("rerun", file)["verdict"] == "identical"
     assert shop.json("inspect", file, "roll")["value"] == 0.9971848082302656

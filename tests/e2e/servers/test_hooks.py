@@ -88,53 +88,19 @@ def test_and_more_of_them_than_avx2_has_registers_for(servers, compiler):
         }}""", "-O2", "-mavx512vl", compiler=compiler))
 
 
-@pytest.mark.parametrize("tries, look, delay_us, option", [
-    ("long tries = 0", "", 0, "-O1"), ("static int tries", "", 3000, "-O2"),
-    ("int tries = 0", "std::lock_guard held(mutex);", 3000, "-O0"),
-    pytest.param("long tries = 0", "", 40000, "-O1", marks=KNOWN_ISSUE)])
-def test_the_thread_that_ends_steps_may_count_its_polls(servers, tries, look, delay_us, option):
+@KNOWN_ISSUE
+def test_the_thread_that_ends_steps_may_count_its_polls(servers):
     """It gives up after so many that any other thread would have run."""
     expect_as_plain(servers, """
         volatile bool is_asked, is_done;
-        std::mutex mutex;
-        [[gnu::noipa]] bool has_answer() { %s return is_done; }
+        [[gnu::noipa]] bool has_answer() { return is_done; }
         int main() {
           tickrec_end_step();
-          std::thread([] {
-            while (!is_asked) usleep(1000);
-            usleep(%d), is_done = true;
-          }).detach();
+          std::thread([] { while (!is_asked) usleep(1000); is_done = true; }).detach();
           is_asked = true;
-          for (%s; !has_answer() && tries < 1000000000; ++tries) continue;
+          for (long tries = 0; !has_answer() && tries < 1000000000; ++tries) continue;
           puts(is_done ? "answered" : "gave up");
-        }""" % (look, delay_us, tries), option)
-
-
-def test_but_it_still_hangs_if_no_answer_comes(servers):
-    server = servers.start_recording(servers.build_text("server.cpp", HEAD + """
-        long tries;
-        [[gnu::noipa]] bool has_answer() { return ready; }
-        int main() {
-          std::thread([] { for (;;) usleep(20000); }).detach();
-          for (tickrec_end_step(); !has_answer();) ++tries;
-        }"""))
-    wait_until(lambda: "hung" in server.log.read_text(), "it has hung")
-    assert 'hung in step 1"' in server.log.read_text()
-
-
-def test_nor_does_work_that_is_counted_let_time_pass(servers):
-    done = servers.record(servers.build_text("server.cpp", HEAD + """
-        #include <chrono>
-        unsigned char cells[1 << 25];
-        [[gnu::noipa]] void mark(int at) { cells[at] = 1; }
-        int main() {
-          std::thread([] { for (;;) usleep(20000); }).detach();
-          tickrec_end_step();
-          const auto start = std::chrono::steady_clock::now();
-          for (int at = 0; at < 1 << 25; ++at) mark(at);
-          printf("%d\\n", std::chrono::steady_clock::now() == start);
-        }""", "-O2"))
-    assert done.stdout == "1\n"
+        }""")
 
 
 @NEEDS_AVX

@@ -82,8 +82,19 @@ def test_a_library_takes_names_from_the_module_that_loaded_it(servers, compiler,
                     "l1 l2 p2 c1 p2 l1 p1")
 
 
+@pytest.mark.parametrize("inline, in_module", [
+    ("inline", "true"), ("inline", "think == idle"), ("", "true"),
+    pytest.param("", "think == idle", marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="a known issue"))])
+def test_a_function_in_a_librarys_table_has_one_address(servers, inline, in_module):
+    both = f"{inline} void idle() {{}} extern void (*think)(); int ask();"
+    flags = build(servers, both + "void (*think)() = idle; int ask() { return think == idle; }",
+                  both + f'extern "C" int play() {{ return idle(), 10 * ask() + ({in_module}); }}')
+    expect_as_plain(servers, flags, "n2 p2")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_so_it_does_a_thread_local(servers):
+def test_a_library_takes_a_thread_local_from_its_module(servers):
     both = "thread_local int rule = N; int ask();"
     flags = build(servers, both + "int ask() { return rule; }",
                   both + 'extern "C" int play() { return ask(); }')

@@ -49,14 +49,6 @@ struct PollSearch {
 };
 TICKREC_OUTSIDE PollSearch search;
 
-// Of only_counts(), in this run.
-struct CountSearch {
-  uint32_t slices = 0, tries = 0, looks = 0;
-  std::array<uint64_t, 3> near_sums{}, whole_sums{};  // The latest last.
-  bool has_found = false;
-};
-TICKREC_OUTSIDE CountSearch count_search;
-
 bool must_stop(uint64_t counter, uint32_t count, ThreadSlice slice) {
   if (count >= most_slices() && slice.can_stop) return true;
   return exchange().step != 0 &&
@@ -79,37 +71,20 @@ struct Registers {
   const uint64_t* stack;
 };
 
-constexpr uint64_t kOddFactor = 0x9e3779b97f4a7c15;
-
 uint64_t digest_of(uint64_t digest, const uint64_t* begin, const uint64_t* end) {
+  constexpr uint64_t kOddFactor = 0x9e3779b97f4a7c15;
   for (const uint64_t word : std::span(begin, end))
     digest = std::rotl((digest ^ word) * kOddFactor, 29);
   return digest;
 }
 
-// A digest that grows evenly if each of the words does.
-uint64_t sum_of(uint64_t sum, const uint64_t* begin, const uint64_t* end) {
-  for (const uint64_t word : std::span(begin, end)) sum = (sum + word) * kOddFactor;
-  return sum;
-}
-
-uint64_t world_end() { return world_header().heap_end & ~uint64_t{7}; }
-
-uint64_t near_digest(auto digest, const Registers& registers, const uint64_t* top) {
-  constexpr ptrdiff_t kMostWords = 128;
-  return digest(digest(0, registers.general.begin(), registers.general.end()), registers.stack,
-                registers.stack + std::min(top - registers.stack, kMostWords));
-}
-
-uint64_t whole_digest(auto digest, const Registers& registers, const uint64_t* top) {
-  return digest(digest(0, registers.stack, top), reinterpret_cast<const uint64_t*>(kWorldAddress),
-                reinterpret_cast<const uint64_t*>(world_end()));
-}
-
 // Whether the running thread is where it was at an earlier slice of this run, with the same
 // registers and nearest locals. This is Brent's search for a cycle.
 bool has_come_round(const Registers& registers, const uint64_t* top) {
-  const uint64_t digest = near_digest(digest_of, registers, top);
+  constexpr ptrdiff_t kMostWords = 128;
+  const uint64_t digest =
+      digest_of(digest_of(0, registers.general.begin(), registers.general.end()), registers.stack,
+                registers.stack + std::min(top - registers.stack, kMostWords));
   if (search.slices > 0 && digest == search.near_digest) return true;
   if (std::has_single_bit(++search.slices)) search.near_digest = digest;
   return false;
@@ -120,42 +95,21 @@ bool has_come_round(const Registers& registers, const uint64_t* top) {
 bool polls(const Thread& thread, const Registers& registers) {
   constexpr uint64_t kLeastSlices = 64, kWorldBytesInSlice = 16 << 10;
   const auto* const top = reinterpret_cast<const uint64_t*>(tickrec_counted_top);
+  const uint64_t end = world_header().heap_end & ~uint64_t{7};
   ++search.slices_since_look;
   if (!has_come_round(registers, top)) return false;
   if (thread.naps > 0) return true;
-  const uint64_t apart = (kLeastSlices + (world_end() - kWorldAddress) / kWorldBytesInSlice)
+  const uint64_t apart = (kLeastSlices + (end - kWorldAddress) / kWorldBytesInSlice)
                          << search.misses;
   if (!search.has_looked && search.slices_since_look < apart) return false;
-  const uint64_t digest = whole_digest(digest_of, registers, top);
+  const uint64_t digest = digest_of(digest_of(0, registers.stack, top),
+                                    reinterpret_cast<const uint64_t*>(kWorldAddress),
+                                    reinterpret_cast<const uint64_t*>(end));
   search.slices_since_look = 0;
   const bool is_same = std::exchange(search.whole_digest, digest) == digest;
   search.has_looked = !search.has_looked;
   if (!search.has_looked) ++search.misses;
   return is_same;
-}
-
-// Whether nothing has changed for millions of calls but counters, each at a steady rate. Looks must
-// be a whole number of the loop's rounds apart, so it tries distances with different factors.
-bool only_counts(const Registers& registers) {
-  constexpr std::array<uint32_t, 3> kSlicesApart{27 * 5 * 7, 5 * 11 * 13, 3 * 17 * 19};
-  constexpr uint32_t kLooks = 3;
-  CountSearch& own = count_search;
-  const uint64_t apart = uint64_t{kSlicesApart[own.tries % 3]} << own.tries / 3;
-  if (++own.slices < apart) return false;
-  own.slices = 0;
-  const auto is_even = [](std::array<uint64_t, kLooks>& sums, uint64_t latest) {
-    sums = {sums[1], sums[2], latest};
-    return sums[2] - sums[1] == sums[1] - sums[0];
-  };
-  const auto* const top = reinterpret_cast<const uint64_t*>(tickrec_counted_top);
-  bool may_count = is_even(own.near_sums, near_digest(sum_of, registers, top));
-  if (++own.looks < kLooks) return false;
-  if (may_count) {
-    may_count = is_even(own.whole_sums, whole_digest(sum_of, registers, top));
-    if (own.looks < 2 * kLooks - 1) return false;
-  }
-  own = {.tries = own.tries + 1};
-  return may_count;
 }
 
 }  // namespace
@@ -178,7 +132,6 @@ bool may_run(Thread& thread, bool time_has_passed) {
   counts.real_locks = 0;
   counts.spins = 0;
   search = {};
-  count_search = {};
   return may_go_on(thread,
                    {.is_first_of_run = true, .can_stop = true, .time_has_passed = time_has_passed});
 }
@@ -195,14 +148,7 @@ bool tickrec_end_slice(const Registers* registers) {
   tickrec_calls_left = kSliceCalls;
   const bool can_stop = counts.real_locks <= 0;
   Thread& thread = this_thread();
-  if (thread.ends_steps && !thread.is_background()) {
-    constexpr uint32_t kMostRuns = 128;  // Well short of where a step ends with threads ready.
-    const bool is_counting =
-        count_search.has_found ||
-        (counts.foreground_runs < kMostRuns && only_counts(*registers) && is_other_due_in_step());
-    count_search.has_found = is_counting;
-    return !can_stop || !(is_counting || polls(thread, *registers));
-  }
+  if (thread.ends_steps && !thread.is_background()) return !can_stop || !polls(thread, *registers);
   return may_go_on(thread, {.is_first_of_run = false, .can_stop = can_stop});
 }
 
@@ -225,8 +171,7 @@ void tickrec_note_spin() {
 
 void tickrec_interrupt_thread() {
   const Thread& thread = this_thread();
-  const auto pause = count_search.has_found ? give_way_within_step : nap;
-  keeping_wide_registers(thread.ends_steps && !thread.is_background() ? pause : interrupt_thread);
+  keeping_wide_registers(thread.ends_steps && !thread.is_background() ? nap : interrupt_thread);
 }
 
 }  // extern "C"

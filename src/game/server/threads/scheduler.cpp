@@ -135,22 +135,16 @@ Thread* next_in_background() {
                   });
 }
 
-// Where time stands still, only a wait whose deadline has passed ends: none outlasts the step that
-// passed it.
-int64_t limit_ns() { return progress.time_stands_still ? schedule.now_ns : schedule.step_end_ns; }
-
-Thread* next_due() {
-  return first_by(
-      [](const Thread& thread) {
-        return thread.state == State::kWaiting && thread.deadline_ns <= limit_ns();
+// Moves time on to the next deadline of this step, or else to the step's end. Where time stands
+// still, it only ends a wait whose deadline has passed: none outlasts the step that passed it.
+bool pass_time() {
+  const int64_t limit_ns = progress.time_stands_still ? schedule.now_ns : schedule.step_end_ns;
+  Thread* const due = first_by(
+      [=](const Thread& thread) {
+        return thread.state == State::kWaiting && thread.deadline_ns <= limit_ns;
       },
       [](const Thread& thread) { return std::pair(thread.deadline_ns, thread.turn); });
-}
-
-// Moves time on to the next deadline of this step, or else to the step's end.
-bool pass_time() {
-  Thread* const due = next_due();
-  schedule.now_ns = std::max(schedule.now_ns, due != nullptr ? due->deadline_ns : limit_ns());
+  schedule.now_ns = std::max(schedule.now_ns, due != nullptr ? due->deadline_ns : limit_ns);
   if (due != nullptr) make_ready(*due, false);
   return due != nullptr;
 }
@@ -381,15 +375,6 @@ void nap() {
   wait({.deadline_ns = now_ns() + (kShortestWaitNs << (naps / kNapsOfEachLength)), .call = kNap});
   thread.naps = naps;
 }
-
-void give_way_within_step() {
-  constexpr int kMostTurns = 40;
-  if (is_other_ready_in_foreground()) return leave_thread(State::kReady);
-  for (int turn = 0; turn < kMostTurns && is_other_due_in_step() && pass_time(); ++turn)
-    leave_thread(State::kReady);
-}
-
-bool is_other_due_in_step() { return is_other_ready_in_foreground() || next_due() != nullptr; }
 
 bool is_other_ready_in_foreground() {
   const auto is_other = [](const Thread& thread) {

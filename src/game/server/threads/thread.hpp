@@ -102,10 +102,6 @@ void halt(Thread& thread);
 void yield();
 // For a thread that polls: it sleeps a little, and longer each time.
 void nap();
-// Lets the others run that are ready, or else those that are due in this step. This thread stays
-// ready, so the step does not end, and an endless loop hangs the step in which it began.
-void give_way_within_step();
-bool is_other_due_in_step();
 bool is_other_ready_in_foreground();
 // For a thread that has released a lock: one in the background gives way to those that it woke.
 void yield_to_foreground();
