@@ -326,7 +326,13 @@ int index_part(lua_State* lua) {
   const std::optional<Value> field = field_of(lua, part, {name, length});
   // A misspelt field must not read as nil. This throws, and lists the fields that there are.
   if (!field) part.object.check_path(name);
-  if (!field && object.is_root()) require_absent_stack_variable(object.world_view(), name);
+  if (!field && object.is_root()) {
+    if (const types::Scalar constant = placeless_stack_variable(object.world_view(), name);
+        constant != types::Scalar()) {
+      std::visit(PushScalar{lua}, constant);
+      return 1;
+    }
+  }
   if (!field && is_compared_unasked(lua, 2)) refuse_metamethod(object, "__index");
   if (!field && form == Value::Form::kTable) refuse_enum_that_a_script_keeps_by_number(lua, object);
   if (!field && form != Value::Form::kTable) {

@@ -66,6 +66,14 @@ std::optional<Dwarf_Die> find_function(Dwarf_Die scope, uint64_t instruction, in
   return found;
 }
 
+std::optional<int64_t> constant_in(std::span<const Dwarf_Op> steps) {
+  if (steps.size() != 2 || steps[1].atom != DW_OP_stack_value) return std::nullopt;
+  const unsigned atom = steps[0].atom;
+  if (atom >= DW_OP_lit0 && atom <= DW_OP_lit31) return atom - DW_OP_lit0;
+  if (atom >= DW_OP_const1u && atom <= DW_OP_consts) return static_cast<int64_t>(steps[0].number);
+  return std::nullopt;
+}
+
 // That of the function which a scope is, or else `outer`.
 std::string_view function_name(Dwarf_Die scope, std::string_view outer) {
   if (tag_of(scope) == DW_TAG_lexical_block) return outer;
@@ -121,7 +129,7 @@ class VariableReader {
 
   std::vector<FrameVariable> variables;
   std::map<std::string, bool> names;
-  std::set<std::string> hidden_names;
+  std::map<std::string, PlacelessVariable> placeless;
 
  private:
   bool is_static(Dwarf_Die variable) const {
@@ -149,7 +157,7 @@ class VariableReader {
     std::span<const Dwarf_Op> steps = location_of(entry, DW_AT_location, instruction_);
     const Type* const type = steps.empty() ? nullptr : reader_.read_type_of(entry);
     const std::string name = std::string(function) + "::" + std::string(name_of(entry));
-    if (!has(entry, DW_AT_location)) hidden_names.insert(name);
+    if (!has(entry, DW_AT_location)) placeless[name] = {};
     if (type == nullptr || type->size == 0 || name_of(entry).empty()) return;
     if (steps.size() == 2 && steps[1].atom == DW_OP_piece && steps[1].number == type->size)
       steps = steps.first(1);
@@ -157,7 +165,8 @@ class VariableReader {
     if (steps.size() == 1 && place(variable, steps[0])) {
       variables.push_back(std::move(variable));
     } else {
-      hidden_names.insert(name);
+      const std::optional<int64_t> constant = constant_in(steps);
+      placeless[name] = constant ? PlacelessVariable{type, *constant} : PlacelessVariable();
     }
   }
 
@@ -224,7 +233,7 @@ const std::vector<FrameVariable>& FrameTables::variables_at(uint64_t instruction
     reader_->finish();
     known->second.assign(found.variables.rbegin(), found.variables.rend());
     names_[instruction] = std::move(found.names);
-    hidden_names_[instruction] = std::move(found.hidden_names);
+    placeless_[instruction] = std::move(found.placeless);
   }
   return known->second;
 }
@@ -235,10 +244,12 @@ const std::map<std::string, bool>& FrameTables::declared_at(uint64_t instruction
   return names_[instruction];
 }
 
-bool FrameTables::hides_variable(uint64_t instruction, const std::string& name) const {
+std::optional<PlacelessVariable> FrameTables::placeless_variable(uint64_t instruction,
+                                                                 const std::string& name) const {
   variables_at(instruction);
   const std::lock_guard lock(mutex_);
-  return hidden_names_[instruction].contains(name);
+  const auto& there = placeless_[instruction];
+  return there.contains(name) ? std::optional(there.at(name)) : std::nullopt;
 }
 
 bool FrameTables::has_variable_anywhere(const std::string& name) const {

@@ -31,6 +31,12 @@ struct FrameVariable {
   int64_t offset = 0;
 };
 
+// One that has been declared, and that the compiler has removed, split up or made a constant there.
+struct PlacelessVariable {
+  const Type* type = nullptr;  // Only of a constant.
+  int64_t constant = 0;
+};
+
 // What a build's tables say of its functions' frames. Any thread may use it.
 class FrameTables {
  public:
@@ -45,8 +51,8 @@ class FrameTables {
   // By name, each local that is in scope there, even if it has no place: whether the compiler has
   // dropped it or made it a constant, as it does one that never changes.
   const std::map<std::string, bool>& declared_at(uint64_t instruction) const;
-  // Whether one has been declared by then that the compiler has removed, or split up there.
-  bool hides_variable(uint64_t instruction, const std::string& name) const;
+  std::optional<PlacelessVariable> placeless_variable(uint64_t instruction,
+                                                      const std::string& name) const;
   // Whether any function has one of that name. The first call reads all debug information.
   bool has_variable_anywhere(const std::string& name) const;
 
@@ -61,7 +67,7 @@ class FrameTables {
   mutable std::unordered_map<uint64_t, std::optional<FrameRule>> rules_;
   mutable std::unordered_map<uint64_t, std::vector<FrameVariable>> variables_;
   mutable std::unordered_map<uint64_t, std::map<std::string, bool>> names_;
-  mutable std::unordered_map<uint64_t, std::set<std::string>> hidden_names_;
+  mutable std::unordered_map<uint64_t, std::map<std::string, PlacelessVariable>> placeless_;
   mutable std::optional<std::set<std::string>> all_names_;
 };
 

@@ -1,4 +1,6 @@
 """Marks keep their checks, and so are a regression suite that outlives the recorded structs."""
+import json
+
 import pytest
 
 from commits import (BUGS, SOURCES, bugs_after, export_bugs, import_bugs, nightly, renames_after,
@@ -159,9 +161,11 @@ class Damage:
     def batch(self, fields, damage, marks):
         wait_until(lambda: self.cluster.json("marks", "--status=fixed")["total"] == marks,
                    "all are listed")
-        results = self.cluster.json("batch", "--status=fixed", "--build", self.game(fields, damage),
-                                    code=None)
-        return {case["name"]: case["outcome"] for case in results["cases"]}
+        done = self.cluster.tickrec("batch", "--status=fixed", "--build", self.game(fields, damage),
+                                    "--json", code=None)
+        found = {case["name"]: case["outcome"] for case in json.loads(done.stdout)["cases"]}
+        assert done.returncode == (CHECK_FAILED if "failed" in found.values() else 0)
+        return found
 
 
 def test_a_check_that_is_made_stricter_after_a_rebase_is_run(cluster, shop, tmp_path):

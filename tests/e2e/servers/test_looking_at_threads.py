@@ -10,7 +10,7 @@ int frame;
 void never_waits(void) { volatile int moat = frame; }
 int main(void) {
   struct Castle castle = {100};
-  int unused = 7;
+  int unused[4] = {7, 8, 9, 10};
   while (++frame < 40) {
     castle.health -= 5, never_waits();
     __asm__ volatile("" : : "r"(&castle) : "memory");
@@ -51,7 +51,29 @@ def test_a_stack_variable_is_nil_only_while_no_thread_waits_there(servers, compi
     check("never_waits::moat", "false", OK)
     check("main::castle#9", "false", OK)
     assert "no variable 'main::castel'" in check("main::castel", "false", COULD_NOT_RUN)
-    check("main::unused", "it ~= 7", CHECK_FAILED if level == "-O0" else COULD_NOT_RUN)
+    check("main::unused", "it[0] ~= 7", CHECK_FAILED if level == "-O0" else COULD_NOT_RUN)
+
+
+@pytest.mark.parametrize("compiler", ["gcc", "clang-19"])
+def test_one_that_is_a_constant_at_its_first_wait_is_read_there_too(servers, compiler):
+    program = servers.build_text("score.c", """#include <tickrec/server.h>
+        volatile int frame;
+        __attribute__((noinline)) int play(int score) { return frame = frame + 1, score & frame; }
+        int main(void) {
+          int score = -3;
+          tickrec_end_step();
+          while (frame < 30) {
+            score += 10 + play(score);
+            tickrec_end_step();
+          }
+          return score == 0;
+        }""", "-O2", compiler=compiler)
+    file, lua = servers.record(program).file, servers.folder / "check.lua"
+    for rule, is_at_once in ("it ~= -3", True), ("it < 50", False):
+        lua.write_text(f"""function check(world) local it = world["main::score"]
+            if it ~= nil then expect({rule}) end end""")
+        found = servers.json("find", file, "--from", 0, "--check", lua, code=CHECK_FAILED)
+        assert (found["step"] <= 1) == is_at_once
 
 
 def test_an_outside_job_is_not_said_to_crash_under_a_tracer(servers):
