@@ -9,6 +9,6 @@ Kind: wrong answers. State: fixed.
 
 **Fix.** So does such a crash or hang, without the check. The patch must pass them, and either first differ in that very step if it takes over a second before, or pass 20 plays in which the original stops.
 
-**Cost.** A second set of plays. A true fix is `inconclusive` if the crash that its bug leads to is that late and also rare.
+**Cost.** A second set of plays. For a hang, each in which the original stops waits out `--step-timeout`, so such a proof can take minutes. A true fix is `inconclusive` if the crash that its bug leads to is that late and also rare.
 
 **Test.** `tests/e2e/checks/test_obligations.py::test_a_crash_long_after_the_checks_failure_needs_plays_of_its_own`.

@@ -7,6 +7,7 @@
 #include "base/text.hpp"
 #include "state/scripts/waiting_calls.hpp"
 #include "state/types/fingerprint.hpp"
+#include "state/types/lua_layout.hpp"
 
 namespace tickrec::types {
 namespace {
@@ -113,6 +114,10 @@ void LuaComparer::compare_thread(Both<Value> threads) {
   if (unwatched_.is_main(threads[kOriginal].bits)) {
     const Both<uint64_t> state{threads[kOriginal].bits, threads[kPatched].bits};
     states_.insert(state);
+    const auto collectors =
+        for_both([&](Side side) { return readers_[side].collector(state[side]); });
+    if (minds_orders_ && collectors[kOriginal] != collectors[kPatched])
+      walk_.is_unsettled("its collector has other settings", [&] { return collectors; });
     walk_.leads_to({.form = Part::Form::kLuaLeftovers, .at = state}, Walk::Stage::kBytes);
   }
   const auto is_dead = for_both([&](Side side) { return readers_[side].is_dead(threads[side]); });
@@ -295,15 +300,23 @@ void LuaComparer::compare_table(Both<Value> tables) {
                for_both([&](Side side) { return readers_[side].metatable(tables[side]); }));
 }
 
-// A string's hash is seeded with an address, so only numbers and booleans have an order of their
-// own.
+// A table's layout decides what `#` gives for a list with holes, and the order of the keys that it
+// has or will get. Only keys that are objects may lie elsewhere, as their addresses decide that.
 void LuaComparer::compare_orders(Both<Value> tables) {
   const auto entries = for_both([&](Side side) { return readers_[side].entries(tables[side]); });
-  const auto is_plain = [](const lua::Entry& entry) { return entry.key.sort < Sort::kString; };
-  if (std::ranges::all_of(entries[kOriginal], is_plain) &&
-      !std::ranges::equal(entries[kOriginal], entries[kPatched], {}, &lua::Entry::key,
-                          &lua::Entry::key))
-    walk_.is_unsettled("its keys come in another order", [] { return Both<std::string>(); });
+  const bool goes_by_addresses = std::ranges::any_of(
+      entries[kOriginal], [](const lua::Entry& entry) { return entry.key.is_object(); });
+  const auto layouts = for_both([&](Side side) {
+    const auto table = walk_.worlds[side].read<lua::layout::Table>(tables[side].bits);
+    std::vector<uint64_t> layout{table.array_length(), table.limit, table.log2_nodes};
+    if (goes_by_addresses) return layout;
+    layout.push_back(table.last_free != 0 ? table.last_free - table.nodes : 0);
+    for (const lua::Entry& entry : entries[side])
+      layout.push_back(fingerprint_of_key(side, entry.key));
+    return layout;
+  });
+  if (layouts[kOriginal] != layouts[kPatched])
+    walk_.is_unsettled("it is laid out in another way", [] { return Both<std::string>(); });
 }
 
 void LuaComparer::compare_namesakes(Both<Value> tables) {

@@ -630,6 +630,19 @@ def test_but_another_order_that_set_up_gives_does(shop):
     assert outcome_of(report) == ("from_step_0", 5)
 
 
+@pytest.mark.parametrize("set_up, use, old, new", [
+    ("return {1, nil, 3}", "#made", "{1, nil, 3}", "{[1] = 1, [3] = 3}"),
+    ("local set = {n = 3} set[100], set[103], set[106] = 1, 1, 1 set.n = 4 return set",
+     "(function() local all = '' for key in pairs(made) do all = all .. key end return all end)()",
+     "set[100], set[103], set[106]", "set[106], set[103], set[100]"),
+    ("collectgarbage('restart')", "collectgarbage('isrunning')", "restart", "stop")],
+    ids=["hole", "named_field", "collector"])
+def test_so_does_all_else_that_set_up_leaves_behind_its_values(shop, set_up, use, old, new):
+    script = RULES % (f"local function set_up() {set_up} end local made = set_up()",
+                      f"if n == 5 then state.x = {use} end")
+    assert try_edit(shop, script, old, new, steps=900)["verdict"] == "differs"
+
+
 def test_so_does_one_that_the_patchs_constructor_gives(shop):
     host = "#include <vector>\n" + edited(
         LUA_HOST, "lua_settop(lua, 0);", "lua_settop(lua, 0), slots.reserve(4);",
