@@ -28,3 +28,35 @@ After [the fix for caches](late-set-up.md#caches), seeds 20000 to 20099 and 2100
 
 At 1f0c7c31, seeds 300000 to 300355 gave 7,120 more, with both compilers: 6,951 right, 42 with the true step within their range, 127 inconclusive, and none wrong.
 A graft answered 4,853 of them. That makes 10,114 since the fix for caches.
+
+## Scripts, stacks, refactorings and false fixes
+
+The testers' wrong verdicts were of kinds that those games lack, so four more were written. This time the model that wrote them also made the fixes.
+Their first 72 cases, on 164f8930, had five wrong verdicts: three for a refactoring, and two for a server's stack. They led to [moved fields](bugs/moved-field-hides-change.md) and [renamed locals](bugs/renamed-local-hides-change.md). They were not run on 0.2.0.
+
+Two runs followed, each between two sets of fixes. Neither is of the release itself.
+
+| Kind | Seeds from 1000: right, inconclusive, wrong | Seeds from 2000 |
+|---|--:|--:|
+| `lua` | 563, 27, 0 | 615, 39, 0 |
+| `refactoring` | 621, 126, 0 | 725, 126, 0 |
+| `stack` | 228, 59, **13** | 203, 91, 0 |
+| `proof` | 213, 1, **2** | 204, 0, 0 |
+| All | 1,853 | 2,003 |
+
+Nine of the 13 were looked at. In three the compiler had dropped a local that the original never changes, and in one Clang's name for a static was misread. The other five were right once a dropped local was a doubt and two parts had been changed.
+That change makes the original's value vary, so the second run no longer meets a local that is both dropped and renamed, which is still passed over.
+One part of the refactorings was changed too: a compiler removed a global that nothing reads.
+
+Both wrong proofs are of a patch that skips the one input on which the room crashed, in step 40. No recorded input shows the bug again, so this is [the bug that no play reaches](bugs/rare-bug-is-proved.md).
+
+Most `inconclusive` cases are real changes to something that the patch also renames or moves. In the second run 49 harmless patches were `inconclusive`:
+
+| The patch | Cases | Is new |
+|---|--:|---|
+| Moves a field into a container, or into a global that is not paired with it | 24 | Yes |
+| Edits a main loop, which then has a number with no name that the original lacks | 15 | Yes. A local that moves has since been excepted, which was not measured |
+| Leaves another pointer to the stack in a register | 6 | Not looked at |
+| Makes other garbage in a script that has a weak table | 4 | No |
+
+The build of the second run also answered 88 of the 90 cases of an older set of everyday patches, with none wrong. `bench/verdicts` was not run again.

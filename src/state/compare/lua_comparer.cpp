@@ -114,8 +114,7 @@ void LuaComparer::compare_thread(Both<Value> threads) {
   if (unwatched_.is_main(threads[kOriginal].bits)) {
     const Both<uint64_t> state{threads[kOriginal].bits, threads[kPatched].bits};
     states_.insert(state);
-    const auto collectors =
-        for_both([&](Side side) { return readers_[side].collector(state[side]); });
+    auto collectors = for_both([&](Side side) { return readers_[side].collector(state[side]); });
     if (minds_orders_ && collectors[kOriginal] != collectors[kPatched])
       walk_.is_unsettled("its collector has other settings", [&] { return collectors; });
     walk_.leads_to({.form = Part::Form::kLuaLeftovers, .at = state}, Walk::Stage::kBytes);
