@@ -19,6 +19,7 @@ The case failed again once [bins kept two copies](undone-marks-stay-on-one-disk.
 A model tester met the same after a lost machine, in `bin-keeps-live-marks-short`.
 
 - **The drain and `status` say so** after four refusals, which take about 3 s, and name `release --now --state released`. The drain goes on waiting, and ends once there is room.
+  At first the refusals of a full third zone counted too, so a holder's reboot brought that advice (`reboot-advises-purging-the-bin`, and `NoRoom.*Reboots`).
 - **Room that exists is found.** Only four recorders were ever tried: see [that bug](full-zone-stops-repair.md).
 - **A third zone is not waited for** if released marks fill it. Only live marks had been counted.
 

@@ -110,6 +110,20 @@ TEST_F(NoRoom, AFullThirdZoneStopsNoMoveAndIsSeldomAsked) {
   EXPECT_THAT(warnings(), Not(Contains(HasSubstr("over its budget"))));
 }
 
+TEST_F(NoRoom, AFullThirdZoneIsNoReasonToAdviseAPurgeWhenAHolderReboots) {
+  for (const char* name : {"a", "b", "c"}) start_recorder(name, "north");
+  for (const char* name : {"d", "e"}) start_recorder(name, "south");
+  start_recorder("f", "east", 1'000'000);
+  universe.run_for(kGrace);
+  for (int i = 0; i < 5; ++i) save_mark({"a", "d", "e"}, 2 * kMarkBytes);
+  universe.run_for(5min);
+  running.erase("a");
+  for (int i = 0; i < 100; ++i) {
+    universe.run_for(200ms);
+    ASSERT_THAT(warnings(), Not(Contains(HasSubstr("no room"))));
+  }
+}
+
 // The new gateway knows the recorder only from the ledger.
 TEST_F(NoRoom, ADrainDoesNotForgetASilentRecordersLastCopyOfAReleasedMark) {
   grow_to_nine();

@@ -63,7 +63,7 @@ class Dispatcher {
 // When to try again after an order.
 struct Retry {
   unsigned attempt = 0;   // How many have failed.
-  unsigned refusals = 0;  // How many have found no room, since one last worked.
+  unsigned refusals = 0;  // How many have found no room, since one worked or was optional.
   os::Time not_before;
   protocol::Backoff backoff{std::chrono::milliseconds(250), std::chrono::seconds(8)};
 

@@ -94,6 +94,7 @@ std::optional<RepairOrder> Repairer::plan(const MarkId& mark) {
   // A full zone or a full bin may refuse such a copy for ever, so it holds up nothing else.
   const bool is_optional =
       plan.order && is_copy(plan.order->kind) && !is_in_need_of_copy(index_, known);
+  if (is_optional && found != retries_.end()) found->second.refusals = 0;
   if (const auto move = moves_.find(mark); move != moves_.end() && (!plan.order || is_optional)) {
     if (auto order = order_for(index_, known, move->second)) return order;
   }
