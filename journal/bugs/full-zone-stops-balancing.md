@@ -8,8 +8,9 @@ Kind: hang. State: fixed.
 **Cause.** A mark was moved only if it needed no repair. But each wanted a copy in the full zone, for ever.
 
 **Fix.** A move goes before a copy that its mark can do without. The case still failed then: small holds had got into the full zone, and the drop of their spares waited for the same copy. So drops go before it too.
-A recorder that has refused a copy is offered no such one for a second.
+A recorder that has refused a copy is offered no such one for a second, unless that is under half the size, or it reports room.
+At first it was offered none. Large released marks that fitted nowhere then starved the repair and drain of small ones, as a second model tester found (`refused-marks-starve-drain`).
 
-**Cost.** A third zone, or a released mark's further copy, can come up to 9 s later.
+**Cost.** A third zone, or a released mark's further copy, comes later if it fits only by what it shares, or by thinning, while copies of its size are being refused.
 
-**Test.** `NoRoom.AFullThirdZoneStopsNoMoveAndIsSeldomAsked` and `RepairPlanTest.ASpareOfOneHold*`.
+**Test.** `NoRoom.AFullThirdZoneStopsNoMoveAndIsSeldomAsked`, `NoRoom.LargeReleasedMarks*` and `RepairPlanTest.ASpareOfOneHold*`.

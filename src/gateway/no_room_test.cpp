@@ -124,6 +124,21 @@ TEST_F(NoRoom, AFullThirdZoneIsNoReasonToAdviseAPurgeWhenAHolderReboots) {
   }
 }
 
+TEST_F(NoRoom, LargeReleasedMarksThatFitNowhereHoldUpNoSmallOnes) {
+  for (const char* name : {"d", "e", "f"}) start_recorder(name, "", 1'000'000);
+  for (const char* name : {"a", "b", "c"}) start_recorder(name, "", 200'000'000);
+  universe.run_for(kGrace);
+  std::vector<std::string> small;
+  while (binned.size() < 60) binned.push_back(save_mark({"a", "b", "c"}, 2 * kMarkBytes));
+  while (small.size() < 40) small.push_back(binned.emplace_back(save_mark({"a", "b", "c"})));
+  universe.run_for(kGrace);
+  release_binned();
+  drain(Drain::START);
+  universe.run_for(10s);
+  for (const std::string& mark : small)
+    EXPECT_THAT(holders_of(mark), Contains(::testing::AnyOf("d", "e", "f")));
+}
+
 // The new gateway knows the recorder only from the ledger.
 TEST_F(NoRoom, ADrainDoesNotForgetASilentRecordersLastCopyOfAReleasedMark) {
   grow_to_nine();

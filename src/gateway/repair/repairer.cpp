@@ -10,7 +10,7 @@ using Kind = RepairOrder::Kind;
 constexpr size_t kPlansInRound = 250;  // Requests get a turn between rounds.
 // An order's effect shows in the next inventory. Until then the same plan would be made again.
 constexpr auto kReportTime = 250ms;
-// A recorder that has refused a copy is offered none for this long, unless a mark needs it.
+// A recorder that has refused a copy is offered no such one for this long, unless a mark needs it.
 constexpr auto kRestWhenFull = 1s;
 constexpr uint64_t kLongestOfferPauseMs = 8000;
 
@@ -98,11 +98,14 @@ std::optional<RepairOrder> Repairer::plan(const MarkId& mark) {
   if (const auto move = moves_.find(mark); move != moves_.end() && (!plan.order || is_optional)) {
     if (auto order = order_for(index_, known, move->second)) return order;
   }
-  if (is_optional && is_resting({plan.order->target->id, known.is_binned()})) {
-    ++retries_[mark].attempt;
-    review_at(mark, host_.loop.now() + kRestWhenFull +
-                        1ms * static_cast<int64_t>(host_.random.below(kLongestOfferPauseMs)));
-    return std::nullopt;
+  for (size_t tries = 1; is_optional && plan.order && is_in_vain(*plan.order, known); ++tries) {
+    const unsigned attempt = ++retries_[mark].attempt;
+    if (tries == protocol::kTargetsTried) {
+      review_at(mark, host_.loop.now() + kRestWhenFull +
+                          1ms * static_cast<int64_t>(host_.random.below(kLongestOfferPauseMs)));
+      return std::nullopt;
+    }
+    plan = plan_repair(index_, known, host_.loop.now(), attempt);
   }
   if (!plan.order) {
     retries_.erase(mark);
@@ -111,9 +114,10 @@ std::optional<RepairOrder> Repairer::plan(const MarkId& mark) {
   return std::move(plan.order);
 }
 
-bool Repairer::is_resting(const Offer& offer) const {
-  const auto refused = refused_at_.find(offer);
-  return refused != refused_at_.end() && host_.loop.now() < refused->second + kRestWhenFull;
+bool Repairer::is_in_vain(const RepairOrder& order, const Mark& mark) const {
+  const auto refusal = refusals_.find({order.target->id, mark.is_binned()});
+  return refusal != refusals_.end() && host_.loop.now() < refusal->second.time + kRestWhenFull &&
+         order.bytes >= refusal->second.bytes / 2 && !order.target->has_room_for(order.bytes);
 }
 
 // The recorders take turns, each starting as many as it can.
@@ -147,7 +151,8 @@ bool Repairer::start(const RecorderId& actor, const Turn& turn) {
   if (!dispatcher_.has_room(*order)) return false;
   running_.insert(mark);
   moves_.erase(mark);
-  tasks_.spawn(follow(mark, order->kind, {order->target->id, turn.is_binned}, give(mark, *order)));
+  tasks_.spawn(follow(mark, order->kind, {order->target->id, turn.is_binned}, order->bytes,
+                      give(mark, *order)));
   return true;
 }
 
@@ -173,7 +178,8 @@ os::Task<os::Outcome<>> Repairer::give(const MarkId& mark, const RepairOrder& or
   return dispatcher_.give(order, request);
 }
 
-os::Task<> Repairer::follow(MarkId mark, Kind kind, Offer offer, os::Task<os::Outcome<>> order) {
+os::Task<> Repairer::follow(MarkId mark, Kind kind, Offer offer, uint64_t bytes,
+                            os::Task<os::Outcome<>> order) {
   const os::Outcome<> done = co_await order;
   running_.erase(mark);
   Retry& retry = retries_[mark];
@@ -182,7 +188,9 @@ os::Task<> Repairer::follow(MarkId mark, Kind kind, Offer offer, os::Task<os::Ou
   if (done) retry.refusals = 0;
   if (!done && is_copy(kind) && done.error().cause() == Cause::kDiskFull) {
     ++retry.refusals;
-    refused_at_[offer] = host_.loop.now();
+    Refusal& last = refusals_[offer];
+    const bool is_recent = host_.loop.now() < last.time + kRestWhenFull;
+    last = {host_.loop.now(), is_recent ? std::min(bytes, last.bytes) : bytes};
   }
   review_at(mark, retry.not_before);
   if (done && kind == Kind::kDropSpares) ++spares_dropped_;

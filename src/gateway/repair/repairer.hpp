@@ -39,18 +39,23 @@ class Repairer {
   using Queue = std::set<Turn>;
   // To whom, and whether of a released mark: a live one may find room where that finds none.
   using Offer = std::pair<RecorderId, bool>;
+  struct Refusal {
+    os::Time time = os::Time::min();
+    uint64_t bytes = 0;  // The least that it has refused lately.
+  };
 
   os::Task<> run();
   void balance();
   void review_at(const MarkId& mark, os::Time time);
   void review_due();
   std::optional<RepairOrder> plan(const MarkId& mark);
-  bool is_resting(const Offer& offer) const;
+  // Its target has just refused a copy that was not much larger, and still reports no room.
+  bool is_in_vain(const RepairOrder& order, const Mark& mark) const;
   void start_some();
   // False if the mark must wait for a recorder, and keep its place.
   bool start(const RecorderId& actor, const Turn& turn);
   os::Task<os::Outcome<>> give(const MarkId& mark, const RepairOrder& order);
-  os::Task<> follow(MarkId mark, RepairOrder::Kind kind, Offer offer,
+  os::Task<> follow(MarkId mark, RepairOrder::Kind kind, Offer offer, uint64_t bytes,
                     os::Task<os::Outcome<>> order);
 
   os::Host& host_;
@@ -66,8 +71,8 @@ class Repairer {
   RecorderId last_turn_;
   std::set<MarkId> running_;
   std::unordered_map<MarkId, Retry> retries_;
-  std::map<Offer, os::Time> refused_at_;  // When each last found no room.
-  Moves moves_;                           // Each is tried once.
+  std::map<Offer, Refusal> refusals_;  // The last of each, for lack of room.
+  Moves moves_;                        // Each is tried once.
 
   uint64_t lot_factor_;  // Random and odd.
   size_t zones_ = 0;
