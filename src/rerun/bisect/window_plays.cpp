@@ -12,6 +12,15 @@ Report unless_diverged(Report report) {
   return report;
 }
 
+// A stop's text begins with its kind, and ends with any signal or message, in brackets.
+bool ends_alike(const Ending& ending, const Side& original) {
+  if (!original.stop) return ending.kind == Ending::Kind::kFailedCheck;
+  const std::string& how = original.stop->how;
+  return ending.kind == Ending::Kind::kStopped &&
+         ending.how.starts_with(how.substr(0, how.find(' '))) &&
+         ending.how.find(how.substr(std::min(how.find('('), how.size()))) != std::string::npos;
+}
+
 // Null if the original stops on its way there, which run_trial() then explains.
 std::shared_ptr<const RecordedStart> find_recorded_start(Recording& recording, const Trial& trial) {
   try {
@@ -99,9 +108,8 @@ std::optional<FailedPlay> WindowPlays::find_failing_variation(const Bytes& libra
     if (run.report.subject().first_failure()) return;
     trial.jobs = jobs;
     found = play_in_other_ways(recording_, trial, run, failure, Search::kForFailures, {}).failure;
-    const auto kind =
-        run.report.original.stop ? Ending::Kind::kStopped : Ending::Kind::kFailedCheck;
-    if (found && (found->ending.kind != kind || found->play.records.empty() || found->play.seed))
+    if (found && (!ends_alike(found->ending, run.report.original) || found->play.records.empty() ||
+                  found->play.seed))
       found.reset();
   });
   return found;

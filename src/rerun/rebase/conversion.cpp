@@ -69,11 +69,8 @@ types::FirstValues learn_first_values(const Snapshot& recorded, const Occasion& 
   types::NewFieldDefaults defaults(*recorded.program, *occasion.patched);
   bool is_first = true;
   watch_new_room(types::kPatched, recorded, occasion, [&](BytesView world, bool is_last) {
-    if (std::exchange(is_first, false) || !defaults.has_seen_enough()) {
-      defaults.look(world);
-    } else if (is_last) {
-      defaults.look_at_played(world);
-    }
+    if (std::exchange(is_first, false) || !defaults.has_seen_enough()) defaults.look(world);
+    if (is_last) defaults.look_at_played(world);
     return true;
   });
   if (own != nullptr) defaults.look_at_played(own->world->view());

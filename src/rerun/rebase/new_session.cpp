@@ -2,6 +2,7 @@
 
 #include "base/files.hpp"
 #include "base/limits.hpp"
+#include "base/text.hpp"
 #include "format/archive.hpp"
 #include "format/checkpoint.hpp"
 #include "format/first_answers.hpp"
@@ -15,6 +16,9 @@ namespace {
 using format::Packed;
 using format::Piece;
 using protocol::kRebasedTag;
+
+// A cluster holds them for as long as the mark, in the marks' share.
+constexpr uint64_t kMostBytesBeforeWindow = 16 * limits::kMiB;
 
 Packed pack_checkpoint(const Snapshot& snapshot) {
   const std::span world(snapshot.world->view().data(), snapshot.world->view().size());
@@ -126,13 +130,22 @@ void record_new_session(Recording& recording, const Snapshot& start, const Snaps
   session.set_revision(build.revision);
   session.set_world_bytes(first.world->view().size());
 
+  uint64_t written = 0, before_window = 0;
   format::ArchiveWriter archive(
-      [&](uint64_t /*offset*/, BytesView bytes) { write_all(file, bytes); },
+      [&](uint64_t /*offset*/, BytesView bytes) {
+        write_all(file, bytes);
+        written += bytes.size();
+      },
       format::ArchiveKind::kExport, session);
   std::vector<Piece> pieces;
   const auto add = [&](const Packed& packed) {
+    const uint64_t so_far = written;
     for (const format::Object& object : packed.objects) archive.add(object);
     pieces.push_back(packed.piece);
+    if (packed.piece.kind() != Piece::BUILD && Step(packed.piece.steps().first()) < start.step)
+      before_window += written - so_far;
+    if (before_window > kMostBytesBeforeWindow)
+      fail(Cause::kRefused, "they take more than {}", format_size(kMostBytesBeforeWindow));
   };
   Packed packed = format::pack(Piece::BUILD, {steps.first, steps.first},
                                {build.objects.begin(), build.objects.end()});

@@ -358,7 +358,7 @@ void require_exact_rerun(int file, StepRange steps, const Trial& trial) {
 // A fix may mend a cause from before the window, and then needs those steps. If they cannot be
 // recorded, `file` is left empty.
 bool record_with_start(const Snapshot& own, const Occasion& occasion, const NewMark& identity,
-                       int file) {
+                       int file, std::string& clause) {
   const Trial& trial = occasion.trial;
   const auto record = [&] {
     const Snapshot opening = opening_of(occasion);
@@ -368,7 +368,8 @@ bool record_with_start(const Snapshot& own, const Occasion& occasion, const NewM
     require_exact_rerun(file, {Step(0), trial.steps.last}, trial);
     return own;
   };
-  if (std::string unused; attempt(record, unused)) return true;
+  if (attempt(record, clause)) return true;
+  clause.pop_back();
   if (ftruncate(file, 0) != 0 || lseek(file, 0, SEEK_SET) != 0) fail_errno("empty a memory file");
   return false;
 }
@@ -417,8 +418,9 @@ Rebased rebase_steps(Recording& recording, Trial trial, bool may_start_earlier,
                          note_for_new_mark(*recording.mark(), result.explanation),
                          edits_for_new_mark(edits, MarkId(recording.mark()->id()), result)};
   if (accepted->is_own && trial.steps.first != Step(0) && !trial.first_step_is_chosen) {
-    if (record_with_start(accepted->world, occasion, identity, file)) return result;
-    result.notes.emplace_back("the steps before these are left out, since they do not re-run");
+    std::string why;
+    if (record_with_start(accepted->world, occasion, identity, file, why)) return result;
+    result.notes.push_back("the steps before these are left out: " + why);
   }
   record_new_session(recording, accepted->world, nullptr, trial.steps.last, occasion.patch_player,
                      identity, file);

@@ -65,13 +65,22 @@ bool NewFieldDefaults::has_seen_enough() const { return unseen_.empty() || looks
 
 FirstValues NewFieldDefaults::first_values() const {
   FirstValues values;
-  for (const auto& [field, entries] : values_) values.insert(entries.begin(), entries.end());
+  for (const auto& [field, first] : values_) {
+    const auto used = used_up_.find(field);
+    const FirstValues& entries = used != used_up_.end() && used->second ? *used->second : first;
+    values.insert(entries.begin(), entries.end());
+  }
   for (auto& [key, value] : values) value.has_unused_zeros = with_spare_slots_.contains(key);
   for (const auto* lengths : {&lengths_, &rooms_}) {
     for (const auto& [key, length] : *lengths)
       values.try_emplace(key, FirstValue{fmt::to_string(length)});
   }
   return values;
+}
+
+void NewFieldDefaults::note_use(const std::string& key, std::optional<FirstValues> if_used_up) {
+  const auto [known, is_new] = used_up_.try_emplace(key, if_used_up);
+  if (!if_used_up) known->second.reset();
 }
 
 bool NewFieldDefaults::wants(const std::string& key) const {
@@ -133,6 +142,11 @@ void NewFieldDefaults::visit(TypedWorld& world, const Match& match, uint64_t add
     if (is_longer(match) && wants(key) &&
         !(is_slot && is_blank(type, world.bytes(address, type.size).data())))
       note_new_elements(world, match, address, key);
+    if (played_ && is_longer(match) && match.new_indexes.empty() && values_.contains(key)) {
+      const uint64_t old = match.types[kRecorded]->length() * type.element->size;
+      const bool is_cleared = is_zeroes(world.bytes(address + old, type.size - old));
+      note_use(key, is_cleared ? std::optional(FirstValues()) : std::nullopt);
+    }
     const Elements elements = elements_of(world, type, address);
     const std::string inner = type.kind == Kind::kArray ? key + "[]" : key;
     for (uint64_t i = 0; i < elements.count; ++i) {
@@ -151,6 +165,12 @@ void NewFieldDefaults::visit(TypedWorld& world, const Match& match, uint64_t add
     } else if (wants(name)) {
       const auto copy = portable_copy(world, *field.type, address + field.offset);
       note(name, copy ? FirstValues{{name, {*copy}}} : FirstValues());
+    } else if (played_ && field.type->is_container()) {
+      const uint64_t place = address + field.offset;
+      const auto copy = elements_of(world, *field.type, place).count == 0
+                            ? portable_copy(world, *field.type, place)
+                            : std::nullopt;
+      note_use(name, copy ? std::optional(FirstValues{{name, {*copy}}}) : std::nullopt);
     }
   }
   const Field* held = type.kind == Kind::kVariant ? alternative_of(world, type, address) : nullptr;

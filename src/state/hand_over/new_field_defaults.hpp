@@ -31,6 +31,7 @@ class NewFieldDefaults {
   void note_new_elements(TypedWorld& world, const Match& array, uint64_t address,
                          const std::string& key);
   void note_block(TypedWorld& world, const Region& region);
+  void note_use(const std::string& key, std::optional<FirstValues> if_used_up);
   bool wants(const std::string& key) const;
   void note(const std::string& key, FirstValues seen);
 
@@ -41,6 +42,8 @@ class NewFieldDefaults {
   std::optional<std::map<std::string, FirstValues>> played_;
   // By key_of_block(): the most elements that were seen to be there, and the fewest that had room.
   std::map<std::string, uint64_t> lengths_, rooms_;
+  // What play has made of a new container or new elements, if it has emptied them everywhere.
+  std::map<std::string, std::optional<FirstValues>> used_up_;
   uint64_t bytes_ = 0;
   uint64_t looks_ = 0;
 };

@@ -168,6 +168,15 @@ def test_the_ends_may_be_named_from_head(tmp_path: Path) -> None:
     assert answer(project.bisect(*project.check, good="HEAD~4", bad="HEAD"))[0] == "c2"
 
 
+@pytest.mark.parametrize("older, code", [("__builtin_trap()", OK),
+                                         ("*(volatile int*)8 = 1", INCONCLUSIVE)])
+def test_an_older_crash_counts_only_if_it_is_of_that_kind(tmp_path: Path, older: str,
+                                                          code: int) -> None:
+    project = Project(tmp_path, ("wind += 1;", f"if (actions.size() && n % 10) {older};"),
+                      ("return 6;", "if (hits == 4) *(volatile int*)8 = 1; return 6;"))
+    project.record(crashes=True).run(code=code)
+
+
 def test_the_older_commit_is_listed_with_it(tmp_path: Path) -> None:
     project = Project(tmp_path, (), ("return 6;", "return hits == 6 ? 1 : 6;"), (), FIELD, (),
                       ("++hits", "hits += 2"), ()).record()

@@ -186,3 +186,22 @@ def test_a_check_need_not_suit_the_builds_own_world(shop):
                    headers=["vector"])
     old, new = shop.build_all(source, edited(source, "n == 100", "n == 250"))
     rebase(shop, shop.play(old, 300, lead=100), new, shop.check("expect(w.foes[0] + 0 > 0)"))
+
+
+def test_a_failure_that_recurs_may_have_another_rhythm(shop):
+    source = world("int harm = 0;", "harm = n >= 210 && (n - 210) % 20 == 0;")
+    old, new = shop.build_all(source, edited(source, "% 20", "% 33"))
+    rebase(shop, shop.play(old, 300, lead=100), new, shop.check("expect(w.harm == 0)"))
+
+
+def test_a_large_start_is_left_out(shop):
+    source = world("std::vector<long> map; /* paint */", "", headers=["random", "vector"]).replace(
+        "string_view) {}", "string_view) : map(2200000) { std::mt19937_64 dice; "
+                           "for (long& tile : map) tile = dice(); }").replace(
+        "/* paint */", "static uint64_t heap_bytes(std::string_view) { return 40 << 20; } "
+                       "/* paint */")
+    old, new = shop.build_all(source, edited(source, *PAINTED))
+    report = shop.json("rebase", shop.play(old, 300, lead=100), "--build", new,
+                       "-o", shop.folder / "new.tickrec")
+    assert "left out: they take more than" in str(report["carried_over"])
+    assert shop.json("rerun", report["file"])["verdict"] == "identical"

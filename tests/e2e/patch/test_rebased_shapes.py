@@ -99,6 +99,17 @@ CASES = {
     "arrays_in_a_vector": ("struct Slot { int owner = -1; }; constexpr int kSlots = 4;",
                            "std::vector<std::array<Slot, kSlots>> bags;", "bags.resize(2);",
                            "bags[1][kSlots - 1].owner", ("kSlots = 4", "kSlots = 8")),
+    "cleared_array": (
+        "constexpr int kSlots = 4; struct Slot { int hp = 5; };", "Slot slots[kSlots];",
+        "for (Slot& one : slots) one.hp = 0; slots[1].hp = 2;",
+        "slots[kSlots - 1].hp", ("kSlots = 4", "kSlots = 6")),
+    "used_up_list": ("", "/* new */", "/* use */", "0 /* sum */",
+                     ("/* new */", "std::vector<int> todo{1, 2};", "/* use */", "todo.clear();",
+                      "/* sum */", "+ todo.size()")),
+    "renamed_comparator": (
+        "struct Later { bool operator()(int a, int b) const { return a > b; } };",
+        "std::priority_queue<int, std::vector<int>, Later> due;",
+        "due.push(4), due.push(1);", "due.top()", ("Later", "ByTime")),
     "new_objects": ("""struct Mind { virtual ~Mind() {} virtual int plan() { return 1; } };
                        struct Sly : Mind { std::vector<int> v{4}; int plan() { return v[0]; } };""",
                     "/* new */", "", "0 /* sum */",
