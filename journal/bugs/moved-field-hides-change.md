@@ -13,6 +13,8 @@ A variable that is gone, and that nothing has paired, is a doubt if the patch ha
 A difference in such a pair is a doubt that names the step. A rebase carries plain values within a struct over.
 The first try also paired the `x` of a removed vector with that of an unrelated new one, as a model tester showed (unrelated-fields-paired). Now one of the two must itself be new or gone.
 
+Another model tester showed that one compared `hp` excused every other struct's (moved-namesake-hides-change). Each now needs a pair of its own.
+
 **Cost.** Such a patch is `inconclusive`, and not "Differs". So is one that removes a field and adds an unrelated namesake. So is a harmless move into a container, until the old field is given to `--ignore`.
 
 **What is left.** A field that moves and is also renamed is still only listed as not compared. No fix can tell that from a patch that removes one field and adds another:

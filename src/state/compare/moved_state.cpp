@@ -81,10 +81,10 @@ const std::vector<Both<Variable>>& MovedState::pairs_behind_pointers(const Match
 
 void MovedState::compare_fields(const Match& holder, Both<uint64_t> at) {
   for (const Field& field : holder.original().fields) {
-    if (holder.is_new(field, kOriginal)) note_gone(field);
+    if (holder.is_new(field, kOriginal)) note_gone(field, holder.original().name);
   }
   for (const Match::Member& member : holder.moved_members)
-    compared_.emplace(last_name(member.fields[kOriginal]->name));
+    note_compared(*member.fields[kOriginal], &member);
   for (const Both<Variable>& pair : pairs_behind_pointers(holder)) {
     const auto places = for_both([&](Side side) -> uint64_t {
       const Field& pointer = pair[side].pointer;
@@ -95,12 +95,12 @@ void MovedState::compare_fields(const Match& holder, Both<uint64_t> at) {
       const WorldView& world = walk_.worlds[side];
       return world.has(place, size) || world.has_on_stack(place, size) ? place : 0;
     });
+    note_compared(pair[kOriginal], &pair);
     if (places[kOriginal] != 0 && places[kPatched] != 0) {
       compare_pair({&pair[kOriginal], &pair[kPatched]}, places);
       continue;
     }
     // An unused slot has neither a target nor a value.
-    compared_.emplace(last_name(pair[kOriginal].name));
     const Side side = places[kOriginal] != 0 ? kOriginal : kPatched;
     if (places[side] == 0) continue;
     walk_.graph.reads(places[side], pair[side].type->size);
@@ -115,7 +115,8 @@ void MovedState::compare_fields(const Match& holder, Both<uint64_t> at) {
 void MovedState::compare_pair(const Both<const Variable*>& pair, Both<uint64_t> at) {
   const Match& match = walk_.builds.match(*pair[kOriginal]->type, *pair[kPatched]->type);
   if (!match.is_compatible) return;
-  compared_.emplace(last_name(pair[kOriginal]->name));
+  if (std::ranges::all_of(pair, [](const Variable* one) { return one->pointer.type == nullptr; }))
+    note_compared(*pair[kOriginal], nullptr);
   const Walk::Within guessed(walk_, kMayHaveMoved);
   const Walk::Within within(walk_, PathPart{pair[kOriginal]->name});
   // Only globals are claimed here. Whatever holds any other has claimed it, or is in one world.
@@ -175,11 +176,15 @@ void MovedState::compare_locals(const Both<std::vector<Variable>>& locals) {
   }
 }
 
-void MovedState::note_gone(const Field& variable) {
+void MovedState::note_compared(const Field& variable, const void* pairing) {
+  compared_[std::string(last_name(variable.name))].emplace(variable.name, pairing);
+}
+
+void MovedState::note_gone(const Field& variable, const std::string& holder) {
   if (variable.name.empty() || variable.name.starts_with('_') || variable.name.starts_with('('))
     return;
   const Walk::Within within(walk_, PathPart{variable.name});
-  if (!walk_.is_ignored()) gone_.try_emplace(variable.name, variable.type);
+  if (!walk_.is_ignored()) gone_.try_emplace({variable.name, holder}, variable.type);
 }
 
 // Also the fields of those structs that it holds or points to, and that the other build lacks.
@@ -218,11 +223,17 @@ std::optional<std::string> MovedState::uncompared() const {
     for (const Variable& part : all) by_name.emplace(last_name(part.name), part);
   }
   const auto was_compared = [&](const auto& word) {
-    return compared_.contains(last_name(std::string_view(word.begin(), word.end())));
+    // One pair does not excuse another struct's field of that name.
+    const std::string_view name = last_name(std::string_view(word.begin(), word.end()));
+    const auto pairs = compared_.find(name);
+    return pairs != compared_.end() &&
+           std::ssize(pairs->second) >= std::ranges::count_if(gone_, [&](const auto& one) {
+             return last_name(one.first.first) == name;
+           });
   };
-  for (const auto& [name, type] : gone_) {
+  for (const auto& [names, type] : gone_) {
     std::vector<Variable> all;
-    add_with_contents(kOriginal, {{name, 0, type}}, all);
+    add_with_contents(kOriginal, {{names.first, 0, type}}, all);
     for (const Variable& ours : all) {
       if (std::ranges::any_of(std::views::split(ours.name, '.'), was_compared)) continue;
       for (auto [next, last] = by_name.equal_range(last_name(ours.name)); next != last; ++next) {

@@ -31,16 +31,19 @@ class MovedState {
   const std::vector<Both<Variable>>& pairs_behind_pointers(const Match& holder);
   void add_globals(Side side, std::vector<Variable>& all) const;
   void compare_pair(const Both<const Variable*>& pair, Both<uint64_t> at);
-  void note_gone(const Field& variable);
+  void note_compared(const Field& variable, const void* pairing);
+  void note_gone(const Field& variable, const std::string& holder = "");
   bool is_only_in(Side side, const Type& type) const;
   void add_with_contents(Side side, const Variable& variable, std::vector<Variable>& all,
                          int depth = 0) const;
 
   Walk& walk_;
   std::map<const Match*, std::vector<Both<Variable>>> behind_pointers_;
-  std::map<std::string, const Type*> gone_;      // By name: those that a walk has come to.
-  std::vector<Variable> new_locals_;             // At the latest step.
-  std::set<std::string, std::less<>> compared_;  // Last names.
+  // By name and struct: those that a walk has come to.
+  std::map<std::pair<std::string, std::string>, const Type*> gone_;
+  std::vector<Variable> new_locals_;  // At the latest step.
+  // By last name: the path of each, and what has paired it.
+  std::map<std::string, std::set<std::pair<std::string, const void*>>, std::less<>> compared_;
 };
 
 }  // namespace tickrec::types

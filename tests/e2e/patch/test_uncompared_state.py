@@ -166,3 +166,12 @@ def test_a_field_that_moves_and_is_renamed_is_not_passed_over(shop):
     report = shop.try_patch(MOVER, "int hp = 5;", "struct S { int health = 5; }* s = new S;",
                             ") hp = 7", ") s->health = 8")
     assert report["verdict"] != "equivalent"
+
+
+def test_a_move_that_is_compared_does_not_excuse_a_namesakes(shop):
+    game = world("std::vector<Unit> units{2}; Boss boss; /*new*/", "if (n == 80) units[1].hp = 7;",
+                 "struct Unit { int x = 0; int hp = 5; }; struct Boss { int hp = 9; };", ["vector"])
+    report = shop.try_patch(game, "int hp = 5;", "", "/*new*/", "std::vector<int> hp{5, 5};",
+                            "units[1].hp = 7", "hp[1] = 8",
+                            "int hp = 9;", "struct { long armour = 0; int hp = 9; } stats;")
+    assert report["verdict"] == "inconclusive"
