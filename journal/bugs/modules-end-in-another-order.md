@@ -1,5 +1,5 @@
 # A recorded server's modules and their libraries end in another order
-Kind: wrong answer. State: fixed.
+Kind: wrong answer. State: partly fixed.
 
 **Found by** a model that read the generated servers' comparison, which sorts those lines.
 
@@ -9,6 +9,9 @@ Kind: wrong answer. State: fixed.
 
 **Fix.** `loading.cpp` has one such order for `dlclose` and `exit`. ELF does not specify it, so it is that of glibc 2.36.
 
+**What is still open.** In one of 500 new seeds, one library's destructor function still ran at another place. That was not traced. A model tester saw the same with `RTLD_NODELETE`.
+
 **Cost.** None.
 
 **Test.** `tests/e2e/servers/test_loading.py::test_modules_end_in_the_order_of_their_loading_after_the_libraries`, seen to fail without the fix. The generated servers' comparison no longer sorts any lines.
+Expected to fail: `test_a_rare_graph_of_modules_ends_in_the_loaders_order`, in `test_generated_servers.py` beside it.

@@ -10,3 +10,8 @@ def test_generated_servers_behave_as_they_do_by_themselves(kind, first_seed, cou
     done = run(SOURCE / "tests/generated/servers/compare.py", kind, first_seed, count, "--jobs", 2,
                env=None)
     assert done.stdout == f"{ {'same': count} }\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_rare_graph_of_modules_ends_in_the_loaders_order():
+    run(SOURCE / "tests/generated/servers/compare.py", "libraries", 100315, 1, env=None)
