@@ -1,6 +1,28 @@
 # What the fixes of 0.3.0 cost
 
-f9183b62 is 0.2.0, and 10a0f9d0 is a candidate for 0.3.0. Later commits were not timed.
+f9183b62 is 0.2.0. Three candidates for 0.3.0 were timed against it on the reference workload, and the latest is 1ef247d5. Later commits were not timed.
+
+## The latest candidate
+
+The method is the next section's, without the demo. In all six runs every gate held, every press was saved in full, and no step was unhashed.
+
+| | f9183b62 | 1ef247d5 |
+|---|--:|--:|
+| F8-to-rerun of 109 ordinary presses, median, ms | 418, 416, 433 | 403, 401, 431 |
+| Its p99 | 860, 859, 866 | 821, 840, 872 |
+| Its worst | 1,110, 875, 870 | 841, 1,020, 873 |
+| A patch's verdict on the window alone, median of 34, ms | 875, 875, 885 | 858, 859, 894 |
+| Its worst | 1,040, 1,040, 1,060 | 1,040, 1,020, 1,060 |
+| Acknowledgement, p99, ms | 178, 19, 23 | 24, 22, 20 |
+| An unmarked moment restored, the worst, ms | 2,010, 2,230, 2,380 | 1,810, 2,260, 2,130 |
+| Added to a step, p99.9, µs | 252, 241, 408 | 218, 217, 229 |
+| Recording's CPU, % | 1.2, 1.2, 1.3 | 1.1, 1.2, 1.2 |
+| The cores' wait for their host, s | 4.1, 4.2, 44.6 | 0.8, 0.7, 13.1 |
+
+The slower unmarked restore of the next section did not show again.
+
+## 10a0f9d0, with the demo
+
 The two took turns on a 32-core AMD EPYC virtual machine that ran nothing else: three runs each, with no warm-up. A run is the reference workload, cut to 70 s, and then the demo:
 
 ```sh

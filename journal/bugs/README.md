@@ -266,12 +266,15 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
+- [A patch to an optimised main loop was equivalent, though it changed its variables](optimised-main-loop-equivalent.md)
+- [A leak that was put off by one join was proved, if that player stayed](joiners-leak-proved.md)
+- [A server's decoder was not compared once a value had differed](decoder-regression-proved.md)
 - [A take-over gave a new client's packets to an old player](take-over-unconnects-sockets.md)
 - [A patch that left a signal blocked was equivalent](signal-mask-patch-equivalent.md)
 - [A server's leak that was put off by one connection was proved](server-slot-leak-proved.md): **partly fixed**
 - [One more roll of the dice was proved in a game that seeds itself](self-seeded-lucky-roll-proved.md)
 - [A server freed a singleton twice if it opened only the second of two modules](second-module-singleton.md)
-- [Renaming or moving a server's local hid a change to it](renamed-local-hides-change.md)
+- [Renaming or moving a server's local hid a change to it](renamed-local-hides-change.md): **partly fixed**
 - [A recovered mark that diverged raised no alert](recovered-divergence-is-silent.md)
 - [`blame` and `log` reported a crash in a server with outside jobs](outside-job-crashes-tracer.md)
 - [A leak that was put off by one leave was proved, if that player had joined before the window](old-players-leave-proved.md): **partly fixed**
@@ -287,7 +290,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A take-over gave an engine's static other bytes of `/dev/urandom`](engine-take-over-changes-salt.md)
 - [An engine's global read as its first value in every step](engine-global-reads-first-value.md)
 - [A patch whose constructor sets a variable is "Equivalent"](engine-constructor-setenv-identical.md): **open**
-- [`srand` in an engine's global constructor was lost](engine-constructor-seed-ignored.md)
+- [`srand` in an engine's global constructor was lost](engine-constructor-seed-ignored.md): **partly fixed**
 - [An engine could not map a file outside its constructors](engine-cannot-map-files.md)
 - [`each` left out the named numbers of a script's list](each-leaves-out-named-numbers.md)
 - [A drain called the last holder of a released mark safe to stop](drain-forgets-released-mark.md)
@@ -686,8 +689,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Hangs and crashes
 
+- [An engine's static that `fread`s megabytes of /dev/urandom makes re-runs very slow](engine-static-random-table-hangs.md): **open**
 - [A full third zone kept marks from moving](full-zone-stops-balancing.md)
-- [The thread that ends steps hung if it polled through a call and counted its tries](counted-poll-hangs.md): **partly fixed**
+- [The thread that ends steps hangs if it polls through a call and counts its tries](counted-poll-hangs.md): **open**
 - [A drain waited for ever for released marks](drain-waits-for-the-bin.md)
 - [Gateways wait for a replaced disk that had an unsaved press](replaced-disk-is-waited-for.md): **open**
 - [A press of an old step waited for recorders that would never answer](old-press-waits-too-long.md)
@@ -769,6 +773,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Other promises
 
+- [A rebased mark held its whole session, however large](rebased-mark-pins-whole-session.md)
+- [A rebase refilled what the first steps always use up](rebase-revives-first-values.md)
+- [A rebase refused a queue whose comparator was only renamed](rebase-refuses-renamed-comparator.md)
+- [No harmless patch got a verdict on a 0.2.0 mark of a server with a global's destructor](old-server-takes-no-patch.md)
+- [An unrelated older crash kept `bisect` from naming a commit](bisect-other-crash-hides-culprit.md)
 - [During the upgrade from 0.1.0, game servers could not open rooms](upgrade-stops-new-rooms.md)
 - [A tuple that was widened and lengthened was paired by type](tuple-widened-and-appended-differs.md)
 - [A patch that called `syslog` as it crashed was inconclusive](syslog-hides-a-crash.md)
