@@ -72,5 +72,19 @@ What stays open is that only a gateway ends the set-up at the first mark. Record
 
 A seed takes about 5 s of a core, and 10,000 were not run. Since 400000, gateways keep a note in two seeds of three.
 
+## The last runs
+
+| Code | First seed | Plain | `--changes` | `--races` | `--old` | `--bins` | In all | Failed |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 7ebe07a2, built before its last rebase | 900000 | 448 | 420 | 160 | 160 | 64 | 1,252 | 0 |
+| ab0a11e7, likewise | 910000 | 322 | 294 | 120 | 115 | 46 | 897 | 0 |
+| 922b12c0, likewise | 920000 | 350 | 336 | 135 | 130 | 52 | 1,003 | 0 |
+
+Each was to have 2,000 seeds. The first two were stopped for a further fix, and the last for lack of time. Batches that were under way are not counted.
+Earlier, seeds 21 and 67 of `--bins` [found a fault](full-zone-stops-repair.md).
+
+Seed 700334 of `--changes` passes at 164f8930 and with the first code above. That shows nothing of its cause: it failed in [a build from the middle of other work](../thinning-the-bin.md#seeds), which was not at hand.
+What is left of seed 420432 is [K3](what-no-server-can-know.md).
+
 **Test.** `LateChanges.AnEditThatWaitedForAQuorumIsNotPutBeforeAnOlderOne` and the one after it, `Judge.TakesWideningsWhenItIsFull`, `Widening.WhoseHoldersAreUnheardMakesItsMarkShortAtOnce`,
 `Fencing.ACopyOfABlankFolderIsANewRecorderAndJoinsOnlyDuringTheSetUp`, `Linearizability.FindsWhichOfManyOverlappingWritesCameLast` and `Membership.ARebuildIsNotPutOffByALedgerThatEmptiedKeepersHaveJustFounded`.
