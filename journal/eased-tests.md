@@ -63,10 +63,25 @@ The same model read these beside the old ones.
 | `test_check_comparisons.py` | `rawget` for an absent field | Fair: reading one is now an error |
 | `Operations.AMarkThatLosesEveryCopyWhileNoGatewayRuns…` | The expected failure got a second hold, and then passed | **Eased.** The old one is back as an expected failure, `EarlyMoments.DISABLED_AMarkOfOneHold…` |
 | `Bin.DISABLED_NewMarksFillTheShare…` | Its successor has three copies of each released mark | **Eased,** though no safe fix could pass the old one. It is back, as [an expected failure](bugs/last-copies-hold-up-f8.md) |
-| `test_an_order_that_goes_by_addresses_outlives_a_swap` | It got `--from`, since the default verdict is now "Differs" | **Eased.** The old one is back, as [an expected failure](bugs/script-order-by-address-differs.md) |
+| `test_an_order_that_goes_by_addresses_outlives_a_swap` | It got `--from`, since the default verdict is now "Differs" | **Eased.** The old one is back, and [passes](bugs/script-order-by-address-differs.md) |
 | Tests of early changes, in six files of patches, imports and the page | They want "Differs" by default, and the old answer with `--from` | Stricter |
 | `test_long_plays_renew_the_stamps…` | It names the reason, and also proves the true fix | Stricter |
 | `test_a_session_that_came_and_went…` | It wants a period that has the session, for a count of steps | Fair: nothing is left to count. It also wants no such period before the fault |
 | `test_a_mark_with_no_start_is_rebased` | A tuned loop is rebased, and a new call there is refused | As strict |
-| `tests/generated/servers/compare.py` | It does not compare the order in which modules end | **Eased.** `--strict` does, in [an expected failure](bugs/modules-end-in-another-order.md) |
+| `tests/generated/servers/compare.py` | It does not compare the order in which modules end | **Eased, and mended.** It does now, and [one seed](bugs/modules-end-in-another-order.md) is expected to fail |
 | `test_a_patch_that_stops_for_a_call_that_only_the_sandbox_refuses…` | `getpgrp` for `getppid` | Fair: rooms record `getppid` |
+
+## Tests that changed from 164f8930 to 446e525b
+
+A model tester that wrote none of them read these beside the old ones. Tests that changed after 446e525b had no second reader.
+
+| Test | Change | Judgement |
+|---|---|---|
+| `test_silent_history.py`, `test_whole_answers.py` | [The room waits for its bases](bugs/lead-up-test-failed-once.md), and is recorded once | Stricter |
+| `test_linking.py` | Three expected failures pass, and a refusal became a comparison with the plain program | Stricter |
+| `test_rebased_guesses.py` | The former expected failures | As strict. They keep the start, where the build's own world can stand in for a wrong conversion |
+| `test_suite.py`, `test_bisect.py` | A former expected failure in each did not ask for an exit code | **Eased, and mended** |
+| `TightDisksAndAnEndedRoom` | The former expected failure got a gateway | **Eased.** With no gateway, such steps still stay short of copies, and no test shows that |
+| `tests/generated/stacks.c.txt` | It no longer meets a local that is both dropped and renamed | **Eased.** That is [still wrong](bugs/renamed-local-hides-change.md) |
+| `test_sockets.py` | A shared program ends its steps by a call | Not judged |
+| The others | Expected failures pass or moved, and cases were added | As strict, or stricter |

@@ -18,4 +18,4 @@ That swap must give the values of the patch's own step 0, the same settings of t
 
 **Cost.** An edit to a script that differs only before the window plays from step 0 twice.
 
-**Test.** In `tests/e2e/patch/test_scripts.py`: `test_an_order_that_goes_by_addresses_does_not_make_any_edit_differ`, and those after it for what must still differ.
+**Test.** In `tests/e2e/patch/test_scripts.py`: `test_an_order_that_goes_by_addresses_does_not_make_any_edit_differ`, and those after it for what must still differ. `test_nor_one_that_comes_with_a_change_to_the_host` is expected to fail.

@@ -622,6 +622,16 @@ def test_an_order_that_goes_by_addresses_does_not_make_any_edit_differ(shop):
     assert report["verdict"] == "differs"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_nor_one_that_comes_with_a_change_to_the_host(shop):
+    script = RULES % ("", """local set, order = {}, 0 for i = 1, 9 do set[{ id = i }] = true end
+        for key in pairs(set) do order = order * 10 + key.id end state.x = order --[[more]]""")
+    patch = shop.build(edited(LUA_HOST, "lua_State* lua =", "long unused[9]{}; lua_State* lua ="),
+                       edited(script, "--[[more]]", "if n < 0 then error('a new text') end"))
+    file = shop.play(shop.build(LUA_HOST, script), 900)
+    assert shop.json("rerun", file, "--build", patch, code=None)["verdict"] != "differs"
+
+
 def test_but_another_order_that_set_up_gives_does(shop):
     """Both keys have one place in the table, which the first gets."""
     script = RULES % ("""local function fill(set) set[100], set[200] = 1, 1 return set end
