@@ -143,6 +143,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Running all of a patch](whole-patch.md)
 - [Swapping Lua's functions](swapping-lua-functions.md)
 - [Moving a mark to a later build](rebase.md)
+- [Holding a conversion against the build's own world](own-world-in-a-rebase.md)
 - [Marks as a regression suite, and grouping them](regression-suite.md)
 - [Bisecting by a mark](bisect.md)
 - [Typed values in checks](typed-values-in-checks.md)

@@ -308,7 +308,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A rebase accepts a build that has mended the marked failure, if an earlier one stays](rebase-loses-marked-failure.md)
 - [A rebase converts a short `new[]` array as one object](rebase-leaves-short-array-small.md)
 - [A rebase accepts a build that has mended a cause from before the window](rebase-keeps-latent-cause.md): **partly fixed**
-- [A recorded server's modules and their libraries end in another order](modules-end-in-another-order.md)
+- [A recorded server's modules and their libraries end in another order](modules-end-in-another-order.md): **partly fixed**
 - [A batch passes over a check that was made stricter after a rebase](edited-check-passed-over.md)
 - [A server's clients timed out in every long play](timeout-idles-long-plays.md): **partly fixed**
 - [A rare marked failure was proved by a patch to another bug](rare-marked-bug-proved.md): **partly fixed**
