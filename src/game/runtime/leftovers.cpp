@@ -10,6 +10,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "game/runtime/constructors_output.hpp"
 #include "game/runtime/process.hpp"
 
 extern "C" {
@@ -80,6 +81,7 @@ std::array<const void*, FileHandle::kCount> open_streams;
 }  // namespace
 
 void note_closed_stream(const void* stream) {
+  if (owns_its_memory()) note_closed_in_process(static_cast<const FILE*>(stream)->_fileno);
   if (!is_in_call() || exported_tickrec_leftovers.streams == 0) return;
   take_turn();
   auto* const place = std::ranges::find(open_streams, stream);

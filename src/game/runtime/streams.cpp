@@ -329,10 +329,7 @@ FILE* __wrap_fdopen(int descriptor, const char* mode) {
 // The standard streams are the server's too, so they stay open.
 int __wrap_fclose(FILE* stream) {
   const int slot = slot_of(stream);
-  if (slot == FileHandle::kCount) {
-    if (owns_its_memory()) note_closed_in_process(stream->_fileno);
-    return note_closed_stream(stream), __real_fclose(stream);
-  }
+  if (slot == FileHandle::kCount) return note_closed_stream(stream), __real_fclose(stream);
   if (slot < 0 || !is_playing_here()) return 0;
   take_turn();
   run_aside(detach, slot);
