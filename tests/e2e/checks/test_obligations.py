@@ -225,3 +225,16 @@ def test_rising_ids_are_no_stamps(shop):
         }""", headers=["string", "utility", "vector"])
     assert verdicts_of(shop, game, [("id == 20", "0")], 250, SHOTS,
                        *shop.check(NO_HARM)) == ["proved"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_leak_that_comes_a_while_after_an_old_players_leave_is_not_proved(shop):
+    game = world("int harm = 0, corpses = 0, dying = 0;", """
+        for (const auto& action : actions)
+          if (action.kind == TICKREC_ACTION_LEAVE) dying = 45;
+        if (dying > 0 && --dying == 0) harm = ++corpses > 4;""")
+    visits = [*((5, JOIN, client, "x") for client in range(1, 6)),
+              *((100 * client, LEAVE, client, "x") for client in range(1, 5)),
+              (2900, LEAVE, 5, "x")]
+    assert verdicts_of(shop, game, [("> 4", "> 5")], 3000, visits,
+                       *shop.check(NO_HARM)) == ["inconclusive"]

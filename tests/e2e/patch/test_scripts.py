@@ -663,3 +663,17 @@ def test_so_does_one_that_the_patchs_constructor_gives(shop):
     file = shop.play(shop.build(host, script), 900)
     report = shop.json("rerun", file, "--build", patch, code=None)
     assert outcome_of(report) == ("from_step_0", 5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_key_that_is_an_object_does_not_hide_the_order_of_numbered_ones(shop):
+    script = RULES % ("""local function set_up()
+          local set = {[{}] = 1} set[100], set[103], set[106] = 1, 1, 1 return set
+        end
+        local made = set_up()""", """if n == 5 then
+          state.x = ""
+          for key in pairs(made) do if type(key) == "number" then state.x = state.x .. key end end
+        end""")
+    report = try_edit(shop, script, "set[100], set[103], set[106]", "set[106], set[103], set[100]",
+                      steps=900)
+    assert report["verdict"] != "equivalent"

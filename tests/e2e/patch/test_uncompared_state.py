@@ -175,3 +175,14 @@ def test_a_move_that_is_compared_does_not_excuse_a_namesakes(shop):
                             "units[1].hp = 7", "hp[1] = 8",
                             "int hp = 9;", "struct { long armour = 0; int hp = 9; } stats;")
     assert report["verdict"] == "inconclusive"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_characters_that_move_into_a_string_are_a_doubt(shop):
+    game = world("std::vector<Unit> units{2}; /*new*/", "if (n == 80) units[1].tag.push_back('a');",
+                 "struct Unit { int x = 0; std::vector<char> tag; };", ["string", "vector"])
+    report = shop.try_patch(game, "std::vector<char> tag;", "",
+                            "/*new*/", "std::vector<std::string> tag{2};",
+                            "units[1].tag.push_back('a')", "tag[1].push_back('b')")
+    assert report["verdict"] == "inconclusive"
+    assert "may have become" in report["reason"]

@@ -100,3 +100,34 @@ def test_a_local_that_is_renamed_and_retyped_hides_no_change(desk):
     patch = build(desk, edited(SERVER, "long score", "unsigned points",
                                "score += 7", "points += 8"))
     assert desk.json("rerun", file, "--build", patch, code=None)["verdict"] == "inconclusive"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_nor_does_one_that_is_renamed_and_widened(desk):
+    file = desk.record(build(desk, edited(SERVER, "long score", "int score"))).file
+    patch = build(desk, edited(SERVER, "score", "points", "+= 7", "+= 14"))
+    assert desk.json("rerun", file, "--build", patch, code=None)["verdict"] != "equivalent"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_nor_does_a_flag_of_a_struct_that_the_compiler_splits(desk):
+    game = """#include <stdio.h>
+        #include <tickrec/server.h>
+        int frame;
+        __attribute__((noinline)) int hits(void) {
+          if (++frame == 40) tickrec_mark(1, "tester", "");
+          return frame % 3;
+        }
+        int main(int count, char** words) {
+          struct { long health; int is_angry; } boss = {1000, 0};
+          while (frame < 40 + count) {
+            boss.health -= hits() * 2;
+            if (frame == 10) boss.is_angry = 1;
+            tickrec_end_step();
+          }
+          printf("%ld %d", boss.health, boss.is_angry);
+        }"""
+    file = desk.record(build(desk, game, level="-O2")).file
+    patch = build(desk, edited(game, "frame == 10", "frame == 1000"), level="-O2")
+    report = desk.json("rerun", file, "--build", patch, "--to", 30, code=None)
+    assert report["verdict"] != "equivalent"

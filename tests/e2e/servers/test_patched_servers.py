@@ -267,3 +267,22 @@ def test_a_long_play_has_the_clients_connect_again(desk):
                    for edit in [("> 4", "> 9"), ("abort()", "seats = 0")])
     assert larger["verdict"] == "inconclusive" and "connect again" in larger["reason"]
     assert fix["verdict"] == "proved", fix["explanation"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_the_decoder_still_counts_after_a_message_has_differed(desk):
+    game = "#include <arpa/inet.h>\nint fd;\nstruct sockaddr_in at;\n" + edited(
+        SERVER, "== 10 ? 200 : 1", "== 10 ? 200 : frames == 30 ? 7 : 1",
+        "position += move;", "position = move;", "int main(void) {", """int main(void) {
+          socklen_t size = sizeof at;
+          at = (struct sockaddr_in){AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+          fd = socket(AF_INET, SOCK_DGRAM, 0);
+          if (bind(fd, (void*)&at, size) || getsockname(fd, (void*)&at, &size)) return 9;""")
+    check = desk.folder / "near.lua"
+    check.write_text("function check(w) expect(w.position < 10) end")
+    patch = edited(game, "position = move;", """
+        if (move == 200) sendto(fd, "no", 2, 0, (void*)&at, sizeof at); else position = move;""",
+                   "return byte", "return byte == 7 ? 14 : byte")
+    proof = desk.json("prove", desk.record(build(desk, game)).file, "--check", check,
+                      "--build", build(desk, patch), code=None)
+    assert proof["verdict"] != "proved"
