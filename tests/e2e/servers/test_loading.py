@@ -101,6 +101,16 @@ def test_a_library_takes_a_thread_local_from_its_module(servers):
     expect_as_plain(servers, flags, "n2 p2")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_library_finds_no_weak_hook_in_a_module_that_is_not_loaded(servers):
+    flags = build(servers, "[[gnu::weak]] int hook(); int ask() { return hook ? hook() : -1; }", """
+        #if N == 2
+        int hook() { return 2; }
+        #endif
+        int ask(); extern "C" int play() { return ask(); }""")
+    expect_as_plain(servers, flags, "n1 p1")
+
+
 def test_modules_end_in_the_order_of_their_loading_after_the_libraries(servers):
     flags = build(servers, "int ask() { return 0; }",
                   'int ask(); extern "C" int play() { return ask(); }',

@@ -162,6 +162,36 @@ def bound_socket():
 FRAMES = 'for (int frame = 0;; printf("frame %d\\n", ++frame), tickrec_end_step())'
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_take_over_while_the_port_is_closed_sends_to_no_old_client(servers):
+    live = servers.start_recording(build(servers, """
+        int main() {
+          int port = open_port(SOCK_DGRAM);
+          sockaddr_in player;
+          printf("port %d\\n", ntohs(here.sin_port));
+          recvfrom(port, bytes, 1, 0, (sockaddr*)&player, &size);
+          close(port), here.sin_port = 0;
+          for (int frame = 0;; usleep(33000)) {
+            if (frame == 10) port = open_port(SOCK_DGRAM);
+            if (frame >= 10) sendto(port, "s", 1, 0, (sockaddr*)&player, size);
+            printf("frame %d\\n", ++frame);
+          }
+        }"""))
+    with bound_socket() as player:
+        player.sendto(b"h", ("127.0.0.1", number_after("port", live)))
+        wait_until(lambda: "frame 12" in live.output.read_text(), "it has played")
+        live.stop()
+        player.sendto(b"mine", player.getsockname())
+        while player.recv(9) != b"mine":
+            pass
+        taken = servers.start("rerun", session_in(live.folder), "--to", 5, "--take-over", "--trust",
+                              "--", "tickrec", "record", "--folder", "sessions")
+        wait_until(lambda: "frame 30" in taken.output.read_text(), "it has played on")
+        taken.stop()
+        player.sendto(b"mine", player.getsockname())
+        assert player.recv(9) == b"mine"
+
+
 def test_a_take_over_connects_each_clients_socket_again(servers):
     live = servers.start_recording(build(servers, """
         int open_shared() {
