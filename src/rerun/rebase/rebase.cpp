@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/text.hpp"
+#include "game/runtime/exchange.hpp"
 #include "rerun/checks/kept_check.hpp"
 #include "rerun/checks/lua_renames.hpp"
 #include "rerun/rebase/conversion.hpp"
@@ -52,6 +53,9 @@ Snapshot play_from_step_0(const Occasion& occasion) {
                .wait_at_first_step = true,
                .verify = false});
   catch_up(room, trial);
+  // It has played with the recorded room's dice, so this is not the world that it makes.
+  if (room.answer().other_settings().contains(ingame::kOtherDiceSubject))
+    fail(Cause::kRefused, "the build's constructors give rand() another seed than the room had");
   return room.snapshot();
 }
 

@@ -290,3 +290,13 @@ def test_a_rerun_takes_the_seed_that_the_rooms_constructors_gave(shop, seed, pat
                    f"srand({seed})", f"srand({patched or seed})")
     assert shop.tickrec("rerun", play(shop, source), "--from", 0, "--build", build(shop, patch),
                         code=None).returncode in codes
+
+
+@pytest.mark.parametrize("seed, code", [(42, 0), (43, 5)])
+def test_a_rebase_needs_the_seed_that_the_rooms_constructors_gave(shop, seed, code):
+    source = engine("", "drops = {rand()};", FILES + "int seeded = (srand(42), 0);")
+    later = edited(source, "drops = {rand()};", "if (n == 9999) puts(\"\"); drops = {rand()};",
+                   "srand(42)", f"srand({seed})")
+    report = shop.json("rebase", shop.play(build(shop, source), 20, lead=100), "--build",
+                       build(shop, later), "-o", shop.folder / "moved.tickrec", code=code)
+    assert ("another seed" in report["reason"]) == (code == 5)
