@@ -7,7 +7,7 @@ Kind: wrong answer. State: fixed.
 
 **Cause.** `judge` in `src/rerun/rebase/rebase.cpp` compares only the first failures.
 
-**Fix.** The marked failure is chosen as a proof chooses it. If it is not the first, the build must fail in that step too, or nearer to it than halfway to the next failure on either side. The exact step was not asked for, since a tuning moves the later of many failures. After two earlier ones, any later failure in a new step will do: a model tester changed the rhythm of one that recurs, and was refused.
+**Fix.** The marked failure is chosen as a proof chooses it. If it is not the first, the build must fail in that step too, or nearer to it than halfway to the next failure on either side. The exact step was not asked for, since a tuning moves the later of many failures. So a build that changes the rhythm of one that recurs may be refused (`test_a_failure_that_recurs_may_have_another_rhythm`, expected to fail). Allowing for that [accepted a mended build](rebase-accepts-fixed-build.md).
 
 **Cost.** Two more plays of the window, if the check fails more than once and the builds play differently.
 

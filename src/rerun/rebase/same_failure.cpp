@@ -34,10 +34,7 @@ std::optional<Step> missing_marked_failure(const Snapshot& recorded, const Snaps
   if (place + 1 < failures.size()) gap = std::min(gap, failures[place + 1].first - marked);
   const bool has_it = std::ranges::any_of(
       failures_from(world, occasion.patch_player, occasion), [&](StepRange one) {
-        // One that recurs may have another rhythm.
-        const bool recurs = place >= 2 && one.first > failures[place - 1].last &&
-                            std::ranges::count(failures, one.first, &StepRange::first) == 0;
-        return recurs || (one.first <= marked && marked <= one.last) ||
+        return (one.first <= marked && marked <= one.last) ||
                2 * (std::max(one.first, marked) - std::min(one.first, marked)) < gap;
       });
   return has_it ? std::nullopt : std::optional(marked);

@@ -188,6 +188,14 @@ def test_a_check_need_not_suit_the_builds_own_world(shop):
     rebase(shop, shop.play(old, 300, lead=100), new, shop.check("expect(w.foes[0] + 0 > 0)"))
 
 
+def test_an_earlier_failure_that_has_moved_is_not_the_marked_one(shop):
+    source = world("int harm = 0;", "harm = n == 230 || n == 245 || n == 290;")
+    old, new = shop.build_all(source, edited(source, "n == 245 || n == 290", "n == 246"))
+    rebase(shop, shop.play(old, 300, lead=100), new, shop.check("expect(w.harm == 0)"),
+           INCONCLUSIVE)
+
+
+@known_issue
 def test_a_failure_that_recurs_may_have_another_rhythm(shop):
     source = world("int harm = 0;", "harm = n >= 210 && (n - 210) % 20 == 0;")
     old, new = shop.build_all(source, edited(source, "% 20", "% 33"))
