@@ -1,5 +1,5 @@
-# A rebase refused a queue whose comparator was only renamed
-Kind: regression, never released. State: fixed.
+# A rebase refuses a queue whose comparator was only renamed
+Kind: needless refusal. State: open.
 
 **Found by** a model tester (`rebase-refuses-renamed-comparator`).
 
@@ -7,8 +7,8 @@ Kind: regression, never released. State: fixed.
 
 **Cause.** Any other name counted as another order.
 
-**Fix.** A comparator of the game's own that the new build no longer has counts as renamed.
+**Fix.** None. Counting one that is gone as renamed gave [a wrong world](rebase-takes-reversed-comparator.md), and was undone.
 
-**Cost.** One that is renamed and changed at once is not noticed, unless the start is kept.
+**Cost.** The build must keep the comparator's name, unless the start is kept.
 
-**Test.** `renamed_comparator` in `tests/e2e/patch/test_rebased_shapes.py`.
+**Test.** `renamed_comparator` in `tests/e2e/patch/test_rebased_shapes.py`, expected to fail.

@@ -43,7 +43,7 @@ void check_pointers(BuildPair& builds, TypedWorld& world, const Census& census) 
 }
 
 // Its elements lie in the order of a heap, which another comparator would misread.
-bool is_in_queue_of_other_order(const BuildPair& builds, const Region& region) {
+bool is_in_queue_of_other_order(const Region& region) {
   if (!region.holder->original().is_container() || region.holder->original().is_table() ||
       (region.count < 2 && region.first_index.value_or(0) == 0))
     return false;
@@ -54,19 +54,13 @@ bool is_in_queue_of_other_order(const BuildPair& builds, const Region& region) {
     const std::string name = comparator != nullptr ? comparator->type->name : "";
     return name.substr(0, name.find('<'));
   });
-  if (orders[kOriginal] == orders[kPatched]) return false;
-  // One of the game's own that is gone has been renamed.
-  const Field* const old = queue->original().field("comp");
-  return old == nullptr || builds.counterpart(*old->type) != nullptr ||
-         std::ranges::any_of(orders, [](const std::string& name) {
-           return has_word(name, "less") || has_word(name, "greater");
-         });
+  return orders[kOriginal] != orders[kPatched];
 }
 
 // Nothing if its holder keeps it as before.
 std::optional<std::string_view> change_of_holder(const BuildPair& builds, const Region& region) {
   const Type& holder = region.holder->original();
-  if (is_in_queue_of_other_order(builds, region)) return "the patch changes the order of its queue";
+  if (is_in_queue_of_other_order(region)) return "the patch changes the order of its queue";
   if (holder.kind == Kind::kHashTable && !holder.keeps_hashes &&
       region.holder->patched().keeps_hashes)
     return "only the patch's table keeps a hash with each key, as it does if its hasher may throw";
