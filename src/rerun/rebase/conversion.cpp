@@ -36,12 +36,22 @@ std::deque<StepRecord> steps_for_new_room(const Snapshot& recorded, const Occasi
   return steps;
 }
 
+std::deque<StepRecord> with_joins_only(std::deque<StepRecord> steps) {
+  for (StepRecord& step : steps) {
+    const Bytes all = std::exchange(step.actions, {});
+    for (const Action& action : unpack_actions(all)) {
+      if (action.kind == TICKREC_ACTION_JOIN) append_action(step.actions, action);
+    }
+  }
+  return steps;
+}
+
 // Shows each step's world to `look`, until that returns false or the room cannot go on.
-void watch_new_room(types::Side side, const Snapshot& recorded, const Occasion& occasion,
+void watch_new_room(types::Side side, std::deque<StepRecord> steps, const Snapshot& recorded,
+                    const Occasion& occasion,
                     const std::function<bool(BytesView world, bool is_last)>& look) {
   const format::SessionInfo& session = occasion.recording.session();
   const bool is_patch = side == types::kPatched;
-  std::deque<StepRecord> steps = steps_for_new_room(recorded, occasion);
   const StepRange all{Step(0), steps.back().step};
   try {
     Replay room(session,
@@ -68,12 +78,22 @@ types::FirstValues learn_first_values(const Snapshot& recorded, const Occasion& 
                                       const Snapshot* own) {
   types::NewFieldDefaults defaults(*recorded.program, *occasion.patched);
   bool is_first = true;
-  watch_new_room(types::kPatched, recorded, occasion, [&](BytesView world, bool is_last) {
+  const std::deque<StepRecord> steps = steps_for_new_room(recorded, occasion);
+  watch_new_room(types::kPatched, steps, recorded, occasion, [&](BytesView world, bool is_last) {
     if (std::exchange(is_first, false) || !defaults.has_seen_enough()) defaults.look(world);
     if (is_last) defaults.look_at_played(world);
     return true;
   });
-  if (own != nullptr) defaults.look_at_played(own->world->view());
+  if (own != nullptr) {
+    defaults.look_at_played(own->world->view());
+  } else if (defaults.has_used_up()) {
+    // What only the window's own inputs use up was still there when the window began.
+    watch_new_room(types::kPatched, with_joins_only(steps), recorded, occasion,
+                   [&](BytesView world, bool is_last) {
+                     if (is_last) defaults.look_for_unused(world);
+                     return true;
+                   });
+  }
   return defaults.first_values();
 }
 
@@ -131,11 +151,12 @@ void learn_from_new_rooms(const Snapshot& recorded, const Occasion& occasion,
   constexpr uint64_t kMostBytesSampled = 256 * limits::kMiB, kMostSamples = 16;
   const uint64_t count =
       std::clamp<uint64_t>(kMostBytesSampled / recorded.world->view().size(), 1, kMostSamples);
-  const uint64_t interval = steps_for_new_room(recorded, occasion).size() / count + 1;
+  const std::deque<StepRecord> steps = steps_for_new_room(recorded, occasion);
+  const uint64_t interval = steps.size() / count + 1;
   std::map<uint64_t, types::Both<std::optional<types::FieldLessons::Sample>>> samples;
   for (const types::Side side : types::kSides) {
     uint64_t step = 0;
-    watch_new_room(side, recorded, occasion, [&](BytesView world, bool is_last) {
+    watch_new_room(side, steps, recorded, occasion, [&](BytesView world, bool is_last) {
       if (step % interval == 0 || is_last) samples[step][side] = lessons.sample(side, world);
       ++step;
       return true;

@@ -61,6 +61,16 @@ void NewFieldDefaults::look_at_played(BytesView world) {
   for (auto& [key, seen] : played) note(key, std::move(seen));
 }
 
+void NewFieldDefaults::look_for_unused(BytesView world) {
+  played_.emplace();
+  look(world);
+  played_.reset();
+}
+
+bool NewFieldDefaults::has_used_up() const {
+  return std::ranges::any_of(used_up_, [](const auto& one) { return one.second.has_value(); });
+}
+
 bool NewFieldDefaults::has_seen_enough() const { return unseen_.empty() || looks_ > kMostLooks; }
 
 FirstValues NewFieldDefaults::first_values() const {

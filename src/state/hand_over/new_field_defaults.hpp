@@ -21,6 +21,9 @@ class NewFieldDefaults {
   // Then at a world that has long been played. It counts for what the room never had, if all that
   // have it agree.
   void look_at_played(BytesView world);
+  // Whether play has emptied something new. What a further world still has does not count as such.
+  bool has_used_up() const;
+  void look_for_unused(BytesView world);
   // Whether more steps would cost too much, or add nothing.
   bool has_seen_enough() const;
   FirstValues first_values() const;

@@ -139,6 +139,17 @@ def test_the_game_finds_what_it_would_have_in_its_own_room(shop, case):
     assert rebased == own
 
 
+def test_what_only_the_windows_inputs_use_up_is_there_when_it_begins(shop):
+    old, new = builds(shop, "", "/* new */", "", "0", (
+        "/* new */", "std::vector<int> shields{1, 2};", "if (n == 10)",
+        "if (actions.size() && actions[0].kind == 3) shields.clear(); if (n == 10)"))
+    mark = shop.play_without_start(old, 3000, [(2985, 3, 1, "x")], lead=50)
+    moved = shop.json("rebase", mark, "--build", new, "-o", shop.folder / "moved.tickrec",
+                      *shop.check("expect(w.stuck == false)"))["file"]
+    assert [shop.json("inspect", moved, "shields", "--step", step)["value"]
+            for step in (2980, 2990)] == [[1, 2], []]
+
+
 def test_rebase_fills_a_new_container_as_its_constructor_does(shop):
     old, new = builds(shop, "", "/* new */", "", "0",
                       ("/* new */", "std::vector<int> slots{1, 2};"))
