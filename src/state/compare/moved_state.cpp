@@ -27,7 +27,11 @@ bool may_hold_the_same(const Type& one, const Type& other) {
     return type;
   };
   const Type *ours = innermost(&one), *theirs = innermost(&other);
-  return !(ours->is_number() && theirs->is_string()) && !(ours->is_string() && theirs->is_number());
+  const auto cannot_be_in = [](const Type* number, const Type* string) {
+    if (!number->is_number() || !string->is_string() || number->is_byte()) return false;
+    return string->character_bytes == 1 || string->character_bytes != number->size;
+  };
+  return !cannot_be_in(ours, theirs) && !cannot_be_in(theirs, ours);
 }
 
 void add_behind(const Field& pointer, std::vector<Variable> targets, std::vector<Variable>& all) {

@@ -177,12 +177,12 @@ def test_a_move_that_is_compared_does_not_excuse_a_namesakes(shop):
     assert report["verdict"] == "inconclusive"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_characters_that_move_into_a_string_are_a_doubt(shop):
+@pytest.mark.parametrize("letter, text", [("char", "string"), ("wchar_t", "wstring")])
+def test_characters_that_move_into_a_string_are_a_doubt(shop, letter, text):
+    tag = f"std::vector<{letter}> tag;"
     game = world("std::vector<Unit> units{2}; /*new*/", "if (n == 80) units[1].tag.push_back('a');",
-                 "struct Unit { int x = 0; std::vector<char> tag; };", ["string", "vector"])
-    report = shop.try_patch(game, "std::vector<char> tag;", "",
-                            "/*new*/", "std::vector<std::string> tag{2};",
+                 f"struct Unit {{ int x = 0; {tag} }};", ["string", "vector"])
+    report = shop.try_patch(game, tag, "", "/*new*/", f"std::vector<std::{text}> tag{{2}};",
                             "units[1].tag.push_back('a')", "tag[1].push_back('b')")
     assert report["verdict"] == "inconclusive"
     assert "may have become" in report["reason"]
