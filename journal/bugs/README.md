@@ -266,6 +266,17 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
+- [A library calls a weak hook of a module that was never loaded](weak-hook-from-unloaded-module.md): **open**
+- [A leak that comes over a second after a leave was proved fixed](slow-leave-leak-proved.md): **open**
+- [One key that is an object hides the order of a table's other keys](script-order-beside-object-key.md): **open**
+- [A local that is renamed and widened hides a change](renamed-widened-local-equivalent.md): **open**
+- [A rebase kept a queue's heap under a reversed comparator](rebase-takes-reversed-comparator.md)
+- [A rebase took a moved earlier failure for the marked one](rebase-accepts-fixed-build.md)
+- [A flag of an optimised main loop hides a change](optimised-flag-equivalent.md): **open**
+- [Characters that move into a string hide a change](moved-chars-to-string-equivalent.md)
+- [A module's function has another address in its library than in the module](module-callback-has-two-addresses.md): **open**
+- [A list had a purged mark, and did not say that it could be that old](emptied-gateway-lists-purged-mark.md): **open**
+- [A server's decoder is not compared once a message has differed](decoder-behind-message-proved.md): **open**
 - [A patch to an optimised main loop was equivalent, though it changed its variables](optimised-main-loop-equivalent.md)
 - [A leak that was put off by one join was proved, if that player stayed](joiners-leak-proved.md)
 - [A server's decoder was not compared once a value had differed](decoder-regression-proved.md)
@@ -773,9 +784,14 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Other promises
 
+- [A take-over from a step with no open UDP socket sends to the recorded clients](take-over-between-maps.md): **open**
+- [A rebase kept the old seed of an engine's constructors](rebase-keeps-old-seed.md)
+- [A rebase emptied what only the window's inputs use up](rebase-empties-what-window-uses.md)
+- [A press is refused as "share full" while a recorder with room is down](down-recorder-refuses-f8.md): **open**
+- [Compaction uses up the room that a full disk keeps for releases](compaction-eats-release-reserve.md): **open**
 - [A rebased mark held its whole session, however large](rebased-mark-pins-whole-session.md)
 - [A rebase refilled what the first steps always use up](rebase-revives-first-values.md)
-- [A rebase refused a queue whose comparator was only renamed](rebase-refuses-renamed-comparator.md)
+- [A rebase refuses a queue whose comparator was only renamed](rebase-refuses-renamed-comparator.md): **open**
 - [No harmless patch got a verdict on a 0.2.0 mark of a server with a global's destructor](old-server-takes-no-patch.md)
 - [An unrelated older crash kept `bisect` from naming a commit](bisect-other-crash-hides-culprit.md)
 - [During the upgrade from 0.1.0, game servers could not open rooms](upgrade-stops-new-rooms.md)

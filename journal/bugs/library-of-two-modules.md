@@ -21,4 +21,4 @@ If it is inline, all now use the library's. Any other has its jump's address thr
 
 **Cost.** Such a call takes a few more instructions.
 
-**Test.** In `tests/e2e/servers/test_loading.py`: `test_a_library_takes_names_from_the_module_that_loaded_it`, seen to fail without the fix. `test_a_library_takes_a_thread_local_from_its_module` is expected to fail, and so is the last case of `test_a_function_in_a_librarys_table_has_one_address`.
+**Test.** In `tests/e2e/servers/test_module_loading.py`: `test_a_library_takes_names_from_the_module_that_loaded_it`, seen to fail without the fix. `test_a_library_takes_a_thread_local_from_its_module` is expected to fail, and so is the last case of `test_a_function_in_a_librarys_table_has_one_address`.

@@ -9,4 +9,4 @@ Kind: wrong answer. State: open.
 
 **Fix.** None was tried. It was found too late for a change to be tested.
 
-**Test.** The last case of `tests/e2e/servers/test_loading.py::test_a_function_in_a_librarys_table_has_one_address` is expected to fail. It compares the table's entry with the module's address. Its other cases show that the library's code has the same address as its table.
+**Test.** The last case of `tests/e2e/servers/test_module_loading.py::test_a_function_in_a_librarys_table_has_one_address` is expected to fail. It compares the table's entry with the module's address. Its other cases show that the library's code has the same address as its table.

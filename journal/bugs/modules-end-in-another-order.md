@@ -13,5 +13,5 @@ Kind: wrong answer. State: partly fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/servers/test_loading.py::test_modules_end_in_the_order_of_their_loading_after_the_libraries`, seen to fail without the fix. The generated servers' comparison no longer sorts any lines.
+**Test.** `tests/e2e/servers/test_module_loading.py::test_modules_end_in_the_order_of_their_loading_after_the_libraries`, seen to fail without the fix. The generated servers' comparison no longer sorts any lines.
 Expected to fail: `test_a_rare_graph_of_modules_ends_in_the_loaders_order`, in `test_generated_servers.py` beside it.

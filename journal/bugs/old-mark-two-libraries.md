@@ -13,4 +13,4 @@ To give a patch the old order would judge a program that does not exist. Constru
 
 **Cost.** Such a field needs `--ignore`, or a new mark.
 
-**Test.** `tests/e2e/servers/test_loading.py::test_a_mark_of_0_2_0_differs_only_by_the_order_of_its_libraries`, seen to fail without the fix.
+**Test.** `tests/e2e/servers/test_module_loading.py::test_a_mark_of_0_2_0_differs_only_by_the_order_of_its_libraries`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: refusal. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/servers/test_loading.py::test_a_mark_of_0_2_0_differs_only_by_the_order_of_its_libraries`, whose server has such a global, seen to fail without the fix.
+**Test.** `tests/e2e/servers/test_module_loading.py::test_a_mark_of_0_2_0_differs_only_by_the_order_of_its_libraries`, whose server has such a global, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: wrong answer. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/servers/test_loading.py::test_two_modules_with_one_singleton_are_opened_again`, seen to fail without the fix.
+**Test.** `tests/e2e/servers/test_module_loading.py::test_two_modules_with_one_singleton_are_opened_again`, seen to fail without the fix.

@@ -9,4 +9,4 @@ Kind: wrong answer. State: open.
 
 **Fix.** None was tried. It was found too late for a change to be tested.
 
-**Test.** `tests/e2e/servers/test_loading.py::test_a_library_finds_no_weak_hook_in_a_module_that_is_not_loaded` is expected to fail.
+**Test.** `tests/e2e/servers/test_module_loading.py::test_a_library_finds_no_weak_hook_in_a_module_that_is_not_loaded` is expected to fail.
