@@ -85,7 +85,7 @@ def test_every_change_arrives_in_the_ledger_and_presses_and_reruns_go_on(tmp_pat
     for server in cluster.init().servers.values():
         server.arguments[0] = str(OLD_BIN / "tickrec")
         server.start()
-    cluster.wait_ready()  # It has no keepers to wait for.
+    cluster.wait_for_ledger()
     kept, edited, gone, *spare = Recorded(cluster, *range(100, 240, 10), steps=240).marks
     stolen = tmp_path / "stolen.toml"
     stolen.write_text(cluster.tickrec("token", "thief", "--dir", cluster.folder).stdout)
@@ -184,7 +184,6 @@ def test_an_old_game_server_opens_rooms_once_its_machine_has_the_new_package(tmp
         press()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_a_request_that_is_repeated_across_a_gateways_upgrade_gets_its_first_outcome(make_cluster):
     cluster = make_cluster(recorders=3, gateways=1)
     [mark], [gateway] = Recorded(cluster, 100, steps=200).marks, cluster.gateways
