@@ -258,7 +258,8 @@ class Recorder::Service {
     route_to_directory<protocol::Place>(kAnyone);
     route_to_directory<protocol::Find, protocol::Survey>(kReaders);
     route_to_directory<protocol::Gossip, protocol::Announce, protocol::AskRegistrar,
-                       protocol::SurveyArc, protocol::PlaceNear, protocol::GetLoad>(kServers);
+                       protocol::SurveyArc, protocol::PlaceNear, protocol::GetLoad,
+                       protocol::FindDelegates>(kServers);
   }
 
   template <typename Request>

@@ -49,6 +49,7 @@ Directory::Directory(os::Host& host, Store& store, const protocol::RecorderInfo&
                 options.copies),
       placer_(host, roster_, overlay_, surveyor_, std::bind_front(&Directory::load, this),
               owner_.is_stranger, options.copies),
+      delegates_(host, roster_, overlay_, options.largest_without_delegates),
       tasks_(host.loop) {
   roster_.merge(store.neighbours.members());
   tasks_.spawn(keep_roster());

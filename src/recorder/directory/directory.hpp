@@ -2,6 +2,7 @@
 
 #include "protocol/access.hpp"
 #include "recorder/directory/announcer.hpp"
+#include "recorder/directory/delegates.hpp"
 #include "recorder/directory/placer.hpp"
 #include "recorder/directory/surveyor.hpp"
 #include "recorder/store/options.hpp"
@@ -33,6 +34,9 @@ class Directory {
   os::Task<protocol::SurveyArc::Reply> answer(protocol::SurveyArc request);
   os::Task<protocol::PlaceNear::Reply> answer(protocol::PlaceNear request);
   os::Task<protocol::GetLoad::Reply> answer(protocol::GetLoad request);
+  os::Task<protocol::FindDelegates::Reply> answer(protocol::FindDelegates request) {
+    return delegates_.answer(std::move(request));
+  }
 
   // A few that it has met, and those of its settings until it has met any.
   std::vector<os::Address> others() const;
@@ -55,6 +59,7 @@ class Directory {
   // The other recorders that they name for it.
   os::Task<std::vector<os::Address>> others_with(protocol::Subject subject);
 
+  Delegates& delegates() { return delegates_; }
   std::set<std::string> zones() const { return roster_.zones(); }
 
   // A room has sent this. Call it for each Store.
@@ -89,6 +94,7 @@ class Directory {
   Announcer announcer_;
   Surveyor surveyor_;
   Placer placer_;
+  Delegates delegates_;
   os::Scope tasks_;
 };
 

@@ -29,6 +29,8 @@ struct RecorderOptions {
   os::Duration tombstone_recency = protocol::kTombstoneRecency;  // As the gateways'. For tests.
   // Up to this many recorders, a look-up asks them all, and no registrars are needed.
   size_t small_fleet = 16;
+  // Up to this many, each reports to the gateways and the keepers by itself.
+  size_t largest_without_delegates = 64;
   ledger::Options ledger;
 };
 

@@ -30,6 +30,7 @@ ALLOWED = {
         "ReadLedger": READERS, "GetStanding": READERS, "ledger.FindLedger": READERS,
         "ledger.Canvass": {"server"}, "ledger.Submit": {"server"}, "ledger.Pull": {"server"},
         "ledger.Watch": {"server"}, "Enlist": {"server"}, "ListWorkers": READERS,
+        "FindDelegates": {"server"},
         "ledger.ConfirmMove": set(), "ledger.Rebuild": set()},  # Not without the cluster's key.
     "gateway": {
         "Place": ROLES, "LocateMark": READERS, "LocateSteps": READERS, "SearchMarks": READERS,
