@@ -3,11 +3,18 @@
 #include "os/address.hpp"
 #include "os/scope.hpp"
 #include "os/turnstile.hpp"
+#include "protocol/rpc.hpp"
 
 namespace tickrec::sim {
 namespace {
 
 using Spend = std::function<void(os::Duration)>;
+
+// The last part of its message's name.
+std::string_view kind_of(const Wires::Request& request) {
+  const BytesView name = protocol::detail::open_request(request.payload).name;
+  return name.substr(name.rfind('.') + 1);
+}
 
 // A request that its server's machine has taken, until it is answered or the server is gone.
 struct Arrival {
@@ -98,7 +105,10 @@ class Network : public os::Network {
       std::optional<os::Outcome<Bytes>> outcome;
     };
     const auto call = std::make_shared<Call>(loop_);
-    const std::shared_ptr<Wires::Connection> connection = connect(to, lane);
+    const auto [connection, path] = connect(to, lane);
+    const auto seems_dead = [&, &connection = connection, &path = path] {
+      return path ? path->is_closed() || path->is_stuck(wires_.now()) : connection->at_server == 0;
+    };
     wires_.send({machine_, to, token_, std::move(request), connection},
                 [weak = std::weak_ptr(call)](os::Outcome<Bytes> outcome) {
                   const auto waiting = weak.lock();
@@ -110,8 +120,8 @@ class Network : public os::Network {
     do {
       const os::Time look = lane == os::Lane::kUpkeep ? loop_.now() + os::kDeadPath : os::kNever;
       co_await call->answered.wait_until(std::min(look, deadline));
-    } while (!call->outcome && loop_.now() < deadline && connection->at_server > 0);
-    const bool broken = call->outcome ? !*call->outcome : connection->at_server == 0;
+    } while (!call->outcome && loop_.now() < deadline && !seems_dead());
+    const bool broken = call->outcome ? !*call->outcome : seems_dead();
     connection->closed = connection->closed || broken;
     if (!call->outcome) fail(Cause::kUnavailable, "{} did not answer in time", to);
     co_return std::move(**call->outcome);
@@ -123,10 +133,19 @@ class Network : public os::Network {
   }
 
  private:
-  std::shared_ptr<Wires::Connection> connect(const os::Address& to, os::Lane lane) {
-    std::shared_ptr<Wires::Connection>& connection = connections_[{to, lane}];
-    if (!connection || connection->closed) connection = std::make_shared<Wires::Connection>();
-    return connection;
+  struct Peer {
+    std::shared_ptr<Wires::Connection> connection;
+    std::shared_ptr<Packets::Path> path;  // If packets are counted.
+  };
+
+  Peer connect(const os::Address& to, os::Lane lane) {
+    Peer& peer = peers_[{to, lane}];
+    if (peer.connection && !peer.connection->closed && !(peer.path && peer.path->is_closed()))
+      return peer;
+    peer.connection = std::make_shared<Wires::Connection>();
+    if (Packets* const packets = wires_.packets())
+      peer.connection->path = peer.path = packets->connect(machine_, to);
+    return peer;
   }
 
   Wires& wires_;
@@ -134,15 +153,33 @@ class Network : public os::Network {
   const std::string machine_;
   const std::string token_;
   const Spend spend_;
-  std::map<std::pair<os::Address, os::Lane>, std::shared_ptr<Wires::Connection>> connections_;
+  std::map<std::pair<os::Address, os::Lane>, Peer> peers_;
 };
 
 }  // namespace
+
+Packets& Wires::count_packets() {
+  const auto is_listening = [this](const os::Address& address) {
+    return receivers.contains(address);
+  };
+  packets_ = std::make_unique<Packets>(
+      scheduler_, Packets::Ground{std::bind_front(&Wires::is_cut, this), is_listening});
+  return *packets_;
+}
+
+bool Wires::is_cut(const std::string& from, const std::string& to) const {
+  return from != to &&
+         (isolated_.contains(from) || isolated_.contains(to) || cuts_.contains({from, to}));
+}
 
 void Wires::send(Request request, Respond respond) {
   request.sent = now();
   if (on_request) on_request(request);
   const auto shared = std::make_shared<const Request>(std::move(request));
+  if (const auto path = shared->connection->path.lock()) {
+    return packets_->send_request(path, kind_of(*shared), shared->payload.size(),
+                                  [this, shared, respond] { deliver(shared, respond); });
+  }
   const std::string to = os::split_address(shared->to).host;
   for (int copies = scheduler_.random.chance(repeats) ? 2 : 1; copies > 0; --copies) {
     carry(shared->from, to, [this, shared, respond] { deliver(shared, respond); });
@@ -153,8 +190,15 @@ void Wires::deliver(const std::shared_ptr<const Request>& request, const Respond
   const auto send_back = [this, request, respond](os::Outcome<Bytes> outcome) {
     if (outcome && on_reply) on_reply(*request, *outcome);
     if (outcome && meddle) meddle(*request, *outcome);
-    carry(os::split_address(request->to).host, request->from,
-          [respond, outcome = std::move(outcome)]() mutable { respond(std::move(outcome)); });
+    const size_t bytes = outcome ? outcome->size() : 0;
+    auto arrive = [respond, outcome = std::move(outcome)]() mutable {
+      respond(std::move(outcome));
+    };
+    if (!packets_) {
+      carry(os::split_address(request->to).host, request->from, std::move(arrive));
+    } else if (const auto path = request->connection->path.lock()) {
+      packets_->send_reply(path, kind_of(*request), bytes, std::move(arrive));
+    }
   };
   const auto receiver = receivers.find(request->to);
   if (receiver == receivers.end()) {
@@ -165,9 +209,7 @@ void Wires::deliver(const std::shared_ptr<const Request>& request, const Respond
 
 void Wires::carry(const std::string& from, const std::string& to, std::function<void()> arrive) {
   SeededRandom& random = scheduler_.random;
-  const bool blocked =
-      isolated_.contains(from) || isolated_.contains(to) || cuts_.contains({from, to});
-  if ((from != to && blocked) || random.chance(loss)) return;
+  if (is_cut(from, to) || random.chance(loss)) return;
   os::Duration delay = random.up_to(random.chance(lateness) ? longest_delay : usual_delay);
   if (const auto stall = stalled_until.find(from); stall != stalled_until.end() && from != to)
     delay += std::max(stall->second - now(), os::Duration());

@@ -4,7 +4,7 @@
 #include <memory>
 #include <set>
 
-#include "sim/scheduler.hpp"
+#include "sim/packets.hpp"
 
 namespace tickrec::sim {
 
@@ -15,6 +15,7 @@ class Wires {
     bool greeted = false;  // The server has paid for its handshake.
     bool closed = false;
     unsigned at_server = 0;  // Requests that have reached its machine, and are not yet answered.
+    std::weak_ptr<Packets::Path> path;  // If packets are counted.
   };
   // What calls cost the processor of a server's machine.
   struct Costs {
@@ -37,6 +38,11 @@ class Wires {
   using Receiver = std::function<void(const Request&, Respond)>;
 
   explicit Wires(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  // From now on, calls travel as packets, and of the faults only cuts and isolation apply. Call it
+  // before any process starts.
+  Packets& count_packets();
+  Packets* packets() { return packets_.get(); }
 
   // `respond` may be called once, twice or never. With nobody at the address, it gets an error.
   void send(Request request, Respond respond);
@@ -74,6 +80,7 @@ class Wires {
   std::map<os::Address, Receiver> receivers;
 
  private:
+  bool is_cut(const std::string& from, const std::string& to) const;
   void carry(const std::string& from, const std::string& to, std::function<void()> arrive);
   void deliver(const std::shared_ptr<const Request>& request, const Respond& respond);
 
@@ -82,6 +89,7 @@ class Wires {
   std::set<std::string> isolated_;
   std::map<uint64_t, os::Timer> in_flight_;
   uint64_t carried_ = 0;
+  std::unique_ptr<Packets> packets_;
 };
 
 // A process's way to the wires. All that it hears arrives through `loop`, so it pauses with that.

@@ -3,6 +3,7 @@
 
 #include "base/log.hpp"
 #include "simulation/autopsy.hpp"
+#include "simulation/fleet/trial.hpp"
 #include "simulation/scenario.hpp"
 
 int main(int argc, char** argv) {
@@ -28,6 +29,16 @@ int main(int argc, char** argv) {
       "Edits, releases, drains and revocations");
   app.add_flag_callback(
       "--bins", [&] { scenario = simulation::run_full_bins; }, "Released marks fill every disk");
+  simulation::fleet::Plan plan;
+  CLI::Option* const fleet = app.add_option(
+      "--fleet", plan.machines, "A census of so many small machines, on which packets are dear");
+  app.add_option("--until", plan.last_phase, "The fleet's last phase")
+      ->transform(CLI::CheckedTransformer(simulation::fleet::phases_by_name()))
+      ->needs(fleet);
+  app.add_option("--rooms", plan.rooms, "Of the fleet")->needs(fleet);
+  app.add_option("--backlog", plan.backlog, "Its marks that await verification")->needs(fleet);
+  app.add_option("--head-start", plan.head_start_s, "Of its seeds and gateways, in seconds")
+      ->needs(fleet);
   app.add_flag("--trace", trace, "Print every service's log, and each fault");
   CLI11_PARSE(app, argc, argv);
   log::set_level(trace ? log::Level::kDebug : log::Level::kOff);
@@ -37,7 +48,7 @@ int main(int argc, char** argv) {
 
   uint64_t failed = 0;
   for (uint64_t seed = first; seed < first + count; ++seed) {
-    const auto verdict = scenario(seed);
+    const auto verdict = *fleet ? simulation::fleet::run_trial(seed, plan, stdout) : scenario(seed);
     for (const std::string& violation : verdict.violations)
       fmt::print("seed {} {}\n", seed, violation);
     if (trace) {

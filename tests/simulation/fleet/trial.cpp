@@ -1,0 +1,248 @@
+#include "simulation/fleet/trial.hpp"
+
+#include <ranges>
+
+#include "ledger/client.hpp"
+#include "ledger/rows.hpp"
+#include "simulation/fleet/census.hpp"
+#include "simulation/fleet/traffic.hpp"
+
+namespace tickrec::simulation::fleet {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The budgets, in simulated time.
+constexpr double kFoundingSeconds = 10;
+constexpr double kJoiningSeconds = 30;
+constexpr double kLookUpSeconds = 0.3;
+constexpr double kSearchSeconds = 1;
+constexpr double kAnswerSeconds = 10;
+constexpr double kPartOfRoomsMoved = 0.02;
+constexpr double kVerifiedPerSecond = 30;
+constexpr os::Duration kTimeToList = 10s;
+
+double packets_at_rest(Role role) {
+  if (role == Role::kGateway) return 1000;
+  return role == Role::kSeed || role == Role::kOther ? 120 : 800;
+}
+
+constexpr unsigned kPressesPerSecond = 10;
+constexpr unsigned kBurstPresses = 500;
+constexpr os::Duration kRoomsOpen = 10s;
+constexpr os::Duration kStartTime = 40s;
+
+double seconds_in(os::Duration time) { return std::chrono::duration<double>(time).count(); }
+
+class Trial {
+ public:
+  Trial(uint64_t seed, const Plan& plan, std::FILE* out)
+      : plan_(plan), out_(out), universe_(seed) {}
+
+  Verdict run() {
+    constexpr std::array kPhases{&Trial::start, &Trial::rest, &Trial::verify_backlog, &Trial::burst,
+                                 &Trial::strike};
+    for (size_t phase = 0; phase <= static_cast<size_t>(plan_.last_phase); ++phase)
+      (this->*kPhases.at(phase))();
+    universe_.run_for(plan_.last_phase > Phase::kRest ? kTimeToList : 0s);
+    for (const auto& [name, seen] : seen_) judge(name, seen);
+    at_most("rooms' moves from healthy recorders", traffic_.needless_moves(),
+            kPartOfRoomsMoved * plan_.rooms);
+    if (plan_.last_phase > Phase::kRest) check_lists();
+    for (const std::string& failure : fleet_.failures())
+      verdict_.violations.push_back("a server stopped: " + failure);
+    return verdict_;
+  }
+
+ private:
+  void start() {
+    const Census census(fleet_);
+    const os::Time all_started = universe_.now() + 1s * plan_.head_start_s;
+    tasks_.spawn(watch_ledger(all_started));
+    universe_.run_for(all_started + kRoomsOpen - universe_.now());
+    traffic_.open_rooms(plan_.rooms);
+    universe_.run_for(kStartTime - kRoomsOpen);
+    tasks_.cancel();
+    print("start", census);
+    at_most("seconds until the ledger takes changes", founded_s_, kFoundingSeconds);
+    at_most("seconds until all have joined it", joined_s_, kJoiningSeconds);
+  }
+
+  void rest() {
+    const Census census(fleet_);
+    universe_.run_for(20s);
+    for (const auto& [role, group] : print("rest", census)) {
+      at_most(fmt::format("packets a second at rest: {}", name_of(role)), group.most,
+              packets_at_rest(role));
+    }
+  }
+
+  void verify_backlog() {
+    constexpr os::Duration kTime = 30s;
+    traffic_.add_backlog(plan_.backlog, 10s);
+    universe_.run_for(10s);
+    const uint64_t before = count_verified();
+    const os::Time start = universe_.now();
+    const Census census(fleet_);
+    press_for(kTime, "backlog");
+    print("backlog", census);
+    const uint64_t verified = std::max(count_verified(), before) - before;
+    at_least("verifications a second", verified / seconds_in(universe_.now() - start),
+             kVerifiedPerSecond);
+  }
+
+  void burst() {
+    const Census census(fleet_);
+    const std::vector<Machine*> crashed = strike_some(plan_.machines / 50, &Fleet::crash);
+    traffic_.run(1s, kBurstPresses, seen_["burst"]);
+    press_for(29s, "crash");
+    for (Machine* machine : crashed) fleet_.restart(*machine);
+    press_for(10s, "crash");
+    print("burst", census);
+  }
+
+  void strike() {
+    const Census census(fleet_);
+    if (const Traffic::Saved* saved = traffic_.newest_saved()) {
+      for (const os::Address& holder : saved->holders | std::views::take(2))
+        fleet_.destroy(fleet_.machine_at(holder));
+    }
+    const std::vector<Machine*> cut_off = strike_some(plan_.machines / 20, &Fleet::cut_off);
+    press_for(40s, "partition");
+    for (Machine* machine : cut_off) fleet_.reconnect(*machine);
+    press_for(10s, "partition");
+    print("faults", census);
+  }
+
+  std::vector<Machine*> strike_some(unsigned count, void (Fleet::*fault)(Machine&)) {
+    std::vector<Machine*> struck;
+    while (struck.size() < count) (fleet_.*fault)(*struck.emplace_back(&fleet_.any_machine()));
+    return struck;
+  }
+
+  void press_for(os::Duration time, const std::string& period) {
+    traffic_.run(time, kPressesPerSecond * time / 1s, seen_[period]);
+  }
+
+  os::Task<> watch_ledger(os::Time start) {
+    os::Host& host = auditor_.host();
+    ledger::Client client(host, [this] { return fleet_.settings().recorders; });
+    ledger::Change nothing;
+    nothing.mutable_admit();
+    for (;; co_await os::sleep(host.loop, 100ms)) {
+      const auto changed = co_await os::attempt(client.change(nothing.SerializeAsString(), 1s));
+      if (changed) break;
+    }
+    founded_s_ = seconds_in(universe_.now() - start);
+    protocol::ReadLedger members;
+    members.add_ranges()->set_first(Bytes(ledger::kMemberRows));
+    members.mutable_ranges(0)->set_end(ledger::end_of(ledger::kMemberRows));
+    for (;; co_await os::sleep(host.loop, 1s)) {
+      auto read = co_await os::attempt(client.read(members));
+      if (read && std::cmp_greater_equal(read->rows_size(), plan_.machines)) break;
+    }
+    joined_s_ = seconds_in(universe_.now() - start);
+  }
+
+  std::optional<protocol::SearchMarks::Reply> search(const os::Address& gateway,
+                                                     const protocol::SearchMarks& request) {
+    auto reply = auditor_.run(os::attempt(protocol::call(auditor_.host(), gateway, request, 10s)));
+    return reply ? std::optional(std::move(*reply)) : std::nullopt;
+  }
+
+  // 0 if the gateway does not answer.
+  uint64_t count_verified() {
+    protocol::SearchMarks request;
+    request.set_limit(1);
+    (*request.mutable_filter()->mutable_facts())["proof"] = "verified";
+    const auto reply = search(fleet_.settings().gateways.front(), request);
+    return reply ? reply->total() : 0;
+  }
+
+  void check_lists() {
+    std::set<MarkId> due;
+    for (const auto& [mark, saved] : traffic_.saved()) {
+      if (saved.time + kTimeToList <= universe_.now()) due.insert(mark);
+    }
+    size_t most_unlisted = 0;
+    for (const os::Address& gateway : fleet_.settings().gateways) {
+      std::set<MarkId> unlisted = due;
+      protocol::SearchMarks request;
+      request.set_limit(5'000);
+      while (const auto page = search(gateway, request)) {
+        for (const protocol::MarkSummary& mark : page->marks())
+          unlisted.erase(MarkId(mark.mark().id()));
+        if (page->next().empty()) break;
+        request.set_after(page->next());
+      }
+      most_unlisted = std::max(most_unlisted, unlisted.size());
+    }
+    verdict_.reached["saved"] = due.size();
+    at_most("saved marks that a gateway does not list", most_unlisted, 0);
+  }
+
+  void judge(const std::string& period, const Seen& seen) {
+    for (const auto& [name, times] : {std::pair{"acknowledgements", &seen.acknowledgements},
+                                      {"look-ups", &seen.look_ups},
+                                      {"re-runs", &seen.reruns},
+                                      {"searches", &seen.searches}}) {
+      fmt::print(out_, "{}: {} {}, {} failed; median {:.3f} s, 90% {:.3f}, 99% {:.3f}\n", period,
+                 times->size(), name, times->failed(), times->quantile(0.5), times->quantile(0.9),
+                 times->quantile(0.99));
+    }
+    at_most(period + ": acknowledgement p99.9", seen.acknowledgements.quantile(0.999),
+            kAnswerSeconds);
+    at_most(period + ": look-up p99", seen.look_ups.quantile(0.99), kLookUpSeconds);
+    at_most(period + ": search p99", seen.searches.quantile(0.99), kSearchSeconds);
+  }
+
+  std::map<Role, Census::Group> print(std::string_view phase, const Census& census) {
+    fmt::print(out_, "== {}, after {:.0f} s of processor time\n", phase,
+               static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+    std::map<Role, Census::Group> groups = census.take();
+    Census::print(groups, out_);
+    return groups;
+  }
+
+  void at_most(const std::string& what, double figure, double budget) {
+    note(what, figure, "at most", budget, figure <= budget);
+  }
+  void at_least(const std::string& what, double figure, double budget) {
+    note(what, figure, "at least", budget, figure >= budget);
+  }
+  void note(const std::string& what, double figure, std::string_view bound, double budget,
+            bool is_kept) {
+    const std::string text = fmt::format("{}: {:.4g}, {} {}", what, figure, bound, budget);
+    fmt::print(out_, "{} {}\n", is_kept ? "kept  " : "BROKEN", text);
+    std::fflush(out_);
+    if (!is_kept) verdict_.violations.push_back(text);
+  }
+
+  const Plan plan_;
+  std::FILE* const out_;
+  sim::Universe universe_;
+  Fleet fleet_{universe_, plan_.machines, 1s * plan_.head_start_s};
+  std::map<std::string, Seen> seen_;
+  Traffic traffic_{fleet_};
+  double founded_s_ = INFINITY;
+  double joined_s_ = INFINITY;
+  Verdict verdict_;
+  sim::Process auditor_{universe_, "audit"};
+  os::Scope tasks_{auditor_.host().loop};
+};
+
+}  // namespace
+
+std::map<std::string, Phase> phases_by_name() {
+  return {{"start", Phase::kStart},
+          {"rest", Phase::kRest},
+          {"backlog", Phase::kBacklog},
+          {"burst", Phase::kBurst},
+          {"faults", Phase::kFaults}};
+}
+
+Verdict run_trial(uint64_t seed, const Plan& plan, std::FILE* out) {
+  return Trial(seed, plan, out).run();
+}
+
+}  // namespace tickrec::simulation::fleet
