@@ -73,7 +73,7 @@ struct WrappedLately {
 };
 constexpr std::array kWrappedLately{
     WrappedLately{"tickrec_prepare_streams", "uselocale fma?(f) @(str|wcs)ftime f?(re)open?(64)"},
-    // A server's own threads are the runtime's. libc only sets up what they use.
+    // A server's own threads are the runtime's. libc only has their attributes.
     WrappedLately{
         ingame::kThreadsSymbol,
         "pthread_@(create|join|detach|self|exit|setname_np|key_@(create|delete)) "
@@ -83,7 +83,7 @@ constexpr std::array kWrappedLately{
         "pthread_?(cond|rwlock|barrier)attr_@(init|destroy) pthread_attr_setstacksize "
         "pthread_attr_[gs]et@(detachstate|guardsize|scope|inheritsched) "
         "pthread_attr_[gs]etsched@(param|policy) pthread_condattr_[gs]etclock "
-        "pthread_mutexattr_@(gettype|setrobust|[gs]etprotocol) pthread_rwlockattr_[gs]etkind_np "
+        "pthread_mutexattr_@(gettype|[gs]etrobust|[gs]etprotocol) pthread_rwlockattr_[gs]etkind_np "
         "pthread_@(mutex|cond|rwlock)attr_[gs]etpshared "
         "sem_@(init|destroy|getvalue|post|?(try|clock)wait) clock_nanosleep prctl "
         "syscall"},

@@ -193,7 +193,8 @@ constexpr std::array kRules = std::to_array<Rule>({
     {" strtod strtof strtold strtod_l strtof_l strtold_l strtol strtoll strtoul strtoull "
      "isoc23_strtol isoc23_strtoll isoc23_strtoul isoc23_strtoull gmtime_r localtime_r "
      "inet_aton asctime_r fgetpos fgetpos64 clock_gettime fstat fstat64 dl_find_object "
-     "sem_getvalue "
+     "sem_getvalue pthread_condattr_getclock pthread_mutexattr_gettype "
+     "pthread_mutexattr_getrobust pthread_rwlockattr_getkind_np "
      "pthread_attr_getdetachstate ",
      structures<1>},
     {" fstatat inet_ntop inet_pton strptime ", structures<2>},

@@ -12,6 +12,7 @@
 #include "base/text.hpp"
 #include "game/loader/outside_scopes.hpp"
 #include "game/loader/own_copy.hpp"
+#include "game/runtime/lock_owners.hpp"
 
 namespace tickrec::game {
 namespace {
@@ -52,6 +53,21 @@ std::string& left_loaded() {
   return path;
 }
 
+void require_known_lock_owners() {
+  pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+  pthread_rwlock_t lock = PTHREAD_RWLOCK_INITIALIZER;
+  pthread_mutex_lock(&mutex);
+  pthread_rwlock_wrlock(&lock);
+  const bool are_known = owner_of(&mutex) == gettid() && owner_of(&lock) == gettid();
+  pthread_rwlock_unlock(&lock);
+  pthread_mutex_unlock(&mutex);
+  if (!are_known) {
+    fail(Cause::kSystem,
+         "this machine's libc lays its locks out in a way that tickrec does not know; use a later "
+         "tickrec, or the libc of Debian 12");
+  }
+}
+
 void* open_library(const std::filesystem::path& path) {
   if (is_loaded(left_loaded())) {
     fail(Cause::kRefused,
@@ -59,6 +75,7 @@ void* open_library(const std::filesystem::path& path) {
          "closes",
          printable(left_loaded()));
   }
+  require_known_lock_owners();
   void* handle = dlopen(std::filesystem::absolute(path).c_str(), RTLD_NOW | RTLD_LOCAL);
   if (handle == nullptr) fail(Cause::kInvalid, "could not load the game: {}", dlerror());
   return handle;

@@ -2,6 +2,8 @@
 // to step. So between libc's calls, the world has one fixed id for whichever thread plays it.
 #include <pthread.h>
 
+#include "game/runtime/condition_layout.hpp"
+#include "game/runtime/lock_owners.hpp"
 #include "game/runtime/process.hpp"
 
 REAL(pthread_mutex_lock);
@@ -9,6 +11,7 @@ REAL(pthread_mutex_trylock);
 REAL(pthread_mutex_timedlock);
 REAL(pthread_mutex_clocklock);
 REAL(pthread_mutex_unlock);
+REAL(pthread_cond_destroy);
 REAL(pthread_cond_wait);
 REAL(pthread_cond_timedwait);
 REAL(pthread_cond_clockwait);
@@ -23,9 +26,6 @@ namespace tickrec::ingame {
 namespace {
 
 constexpr int kPlayer = 1 << 30;  // Above any thread's.
-
-int& owner_of(pthread_mutex_t* mutex) { return mutex->__data.__owner; }
-int& owner_of(pthread_rwlock_t* lock) { return lock->__data.__cur_writer; }
 
 // It takes no system call.
 int own_id() {
@@ -79,6 +79,14 @@ extern "C" int __wrap_pthread_mutex_trylock(pthread_mutex_t* lock) {
 
 extern "C" int __wrap_pthread_mutex_unlock(pthread_mutex_t* lock) {
   return with_any_owner<__real_pthread_mutex_unlock, false>(lock);
+}
+
+extern "C" int __wrap_pthread_cond_destroy(pthread_cond_t* event) {
+  if (!is_in_world(event) || !is_in_call()) return __real_pthread_cond_destroy(event);
+  take_turn();
+  const int error = __real_pthread_cond_destroy(event);
+  if (error == 0) *reinterpret_cast<Condition*>(event) = {.flags = Condition::kIsDestroyed};
+  return error;
 }
 
 #define KEEP_OWNER(name, parameters, ...)                                     \

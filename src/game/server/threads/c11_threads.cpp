@@ -64,11 +64,13 @@ thrd_t __wrap_thrd_current() { return pthread_self(); }
 int __wrap_thrd_equal(thrd_t one, thrd_t other) { return one == other ? 1 : 0; }
 void __wrap_thrd_yield() { sched_yield(); }
 int __wrap_thrd_sleep(const timespec* time, timespec* left) { return 2 * nanosleep(time, left); }
-void __wrap_call_once(once_flag* once, void (*routine)()) { pthread_once(&once->__data, routine); }
+void __wrap_call_once(once_flag* once, void (*routine)()) {
+  pthread_once(reinterpret_cast<pthread_once_t*>(once), routine);
+}
 
 int __wrap_mtx_init(mtx_t* mutex, int kind) {
   *posix(mutex) = PTHREAD_MUTEX_INITIALIZER;
-  if ((kind & mtx_recursive) != 0) posix(mutex)->__data.__kind = PTHREAD_MUTEX_RECURSIVE;
+  if ((kind & mtx_recursive) != 0) *posix(mutex) = PTHREAD_RECURSIVE_MUTEX_INITIALIZER_NP;
   return thrd_success;
 }
 

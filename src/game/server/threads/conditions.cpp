@@ -3,15 +3,23 @@
 
 #include <climits>
 
+#include "game/runtime/condition_layout.hpp"
+#include "game/server/threads/lock_layouts.hpp"
 #include "game/server/threads/locks.hpp"
 
 RUNTIMES(pthread_cond_wait);
 RUNTIMES(pthread_cond_timedwait);
 RUNTIMES(pthread_cond_clockwait);
+RUNTIMES(pthread_cond_destroy);
+REAL(pthread_cond_init);
 REAL(pthread_cond_signal);
 REAL(pthread_cond_broadcast);
+REAL(pthread_barrier_init);
 REAL(pthread_barrier_wait);
 REAL(pthread_barrier_destroy);
+REAL(sem_init);
+REAL(sem_destroy);
+REAL(sem_getvalue);
 REAL(sem_post);
 REAL(sem_wait);
 REAL(sem_trywait);
@@ -20,15 +28,11 @@ REAL(sem_clockwait);
 namespace tickrec::ingame {
 namespace {
 
-// How glibc's pthread_barrier_init() and sem_init() fill theirs in.
-struct Barrier {
-  uint32_t arrived, round, count;
-};
-uint32_t& count_of(sem_t* semaphore) { return *reinterpret_cast<uint32_t*>(semaphore); }
+uint32_t& count_of(sem_t* semaphore) { return as<Semaphore>(semaphore).count; }
 
-clockid_t clock_of(const pthread_cond_t* condition) {
-  constexpr unsigned kIsMonotonic = 2;
-  return (condition->__data.__wrefs & kIsMonotonic) != 0 ? CLOCK_MONOTONIC : CLOCK_REALTIME;
+clockid_t clock_of(pthread_cond_t* condition) {
+  const bool is_monotonic = (as<Condition>(condition).flags & Condition::kIsMonotonic) != 0;
+  return is_monotonic ? CLOCK_MONOTONIC : CLOCK_REALTIME;
 }
 
 int wait_for(pthread_cond_t* condition, pthread_mutex_t* mutex, clockid_t clock,
@@ -61,6 +65,20 @@ int take(sem_t* semaphore, clockid_t clock, const timespec* end) {
 
 extern "C" {
 
+int __wrap_pthread_cond_init(pthread_cond_t* condition, const pthread_condattr_t* options) {
+  if (!is_emulated(condition)) return __real_pthread_cond_init(condition, options);
+  clockid_t clock = CLOCK_REALTIME;
+  if (options != nullptr) pthread_condattr_getclock(options, &clock);
+  cleared_as<Condition>(condition).flags = clock == CLOCK_MONOTONIC ? Condition::kIsMonotonic : 0;
+  return 0;
+}
+
+int __wrap_pthread_cond_destroy(pthread_cond_t* condition) {
+  if (!is_emulated(condition)) return __runtime_pthread_cond_destroy(condition);
+  as<Condition>(condition).flags |= Condition::kIsDestroyed;
+  return 0;
+}
+
 int __wrap_pthread_cond_wait(pthread_cond_t* condition, pthread_mutex_t* mutex) {
   if (!is_emulated(condition)) return __runtime_pthread_cond_wait(condition, mutex);
   return wait_for(condition, mutex, CLOCK_MONOTONIC, nullptr);
@@ -91,9 +109,17 @@ int __wrap_pthread_cond_broadcast(pthread_cond_t* condition) {
   return 0;
 }
 
+int __wrap_pthread_barrier_init(pthread_barrier_t* barrier, const pthread_barrierattr_t* options,
+                                unsigned count) {
+  if (!is_emulated(barrier)) return __real_pthread_barrier_init(barrier, options, count);
+  if (count == 0 || count >= INT_MAX) return EINVAL;
+  cleared_as<Barrier>(barrier).count = count;
+  return 0;
+}
+
 int __wrap_pthread_barrier_wait(pthread_barrier_t* opaque) {
   if (!is_emulated(opaque)) return __real_pthread_barrier_wait(opaque);
-  auto& barrier = *reinterpret_cast<Barrier*>(opaque);
+  auto& barrier = as<Barrier>(opaque);
   if (++barrier.arrived == barrier.count) {
     barrier.arrived = 0;
     ++barrier.round;
@@ -106,9 +132,25 @@ int __wrap_pthread_barrier_wait(pthread_barrier_t* opaque) {
   return 0;
 }
 
-// glibc's would wait for threads that it thinks have yet to leave.
 int __wrap_pthread_barrier_destroy(pthread_barrier_t* barrier) {
   return is_emulated(barrier) ? 0 : __real_pthread_barrier_destroy(barrier);
+}
+
+int __wrap_sem_init(sem_t* semaphore, int is_shared, unsigned count) {
+  if (!is_emulated(semaphore)) return __real_sem_init(semaphore, is_shared, count);
+  if (count > SEM_VALUE_MAX) return with_errno(EINVAL);
+  cleared_as<Semaphore>(semaphore).count = count;
+  return 0;
+}
+
+int __wrap_sem_destroy(sem_t* semaphore) {
+  return is_emulated(semaphore) ? 0 : __real_sem_destroy(semaphore);
+}
+
+int __wrap_sem_getvalue(sem_t* semaphore, int* count) {
+  if (!is_emulated(semaphore)) return __real_sem_getvalue(semaphore, count);
+  *count = static_cast<int>(count_of(semaphore));
+  return 0;
 }
 
 int __wrap_sem_post(sem_t* semaphore) {

@@ -1,7 +1,8 @@
-// Mutexes, read-write locks and spin locks. libc still sets each up, and says what kind it is.
+// Mutexes, read-write locks and spin locks.
 #include "game/server/threads/locks.hpp"
 
 #include "game/server/threads/interruptions.hpp"
+#include "game/server/threads/lock_layouts.hpp"
 
 RUNTIMES(pthread_mutex_lock);
 RUNTIMES(pthread_mutex_trylock);
@@ -12,8 +13,14 @@ RUNTIMES(pthread_rwlock_wrlock);
 RUNTIMES(pthread_rwlock_trywrlock);
 RUNTIMES(pthread_rwlock_clockwrlock);
 RUNTIMES(pthread_rwlock_unlock);
+REAL(pthread_mutex_init);
+REAL(pthread_mutex_destroy);
+REAL(pthread_rwlock_init);
+REAL(pthread_rwlock_destroy);
 REAL(pthread_rwlock_tryrdlock);
 REAL(pthread_rwlock_clockrdlock);
+REAL(pthread_spin_init);
+REAL(pthread_spin_destroy);
 REAL(pthread_spin_lock);
 REAL(pthread_spin_trylock);
 REAL(pthread_spin_unlock);
@@ -55,61 +62,58 @@ void wake_waiters(const volatile void* lock) {
 
 // ---- Mutexes ----
 
-constexpr int kFree = 0, kTaken = 1, kWanted = 2;
-
-int kind_of(const pthread_mutex_t* mutex) {
-  constexpr int kKindBits = 3, kRobust = 16;
-  if ((mutex->__data.__kind & kRobust) != 0 && mutex->__data.__kind > 0)
+int kind_of(const Mutex& mutex) {
+  if (mutex.kind != Mutex::kDestroyed && (mutex.kind & Mutex::kRobust) != 0)
     fail_call("it uses a robust mutex (pthread_mutexattr_setrobust), which a server cannot have");
-  return mutex->__data.__kind & kKindBits;
+  return mutex.kind & Mutex::kKindBits;
 }
 
 int lock(pthread_mutex_t* mutex, const Patience& patience) {
-  auto& state = mutex->__data;
-  const int kind = kind_of(mutex), self = own_number();
-  if (state.__lock != kFree) {
-    if (state.__owner == self && kind == PTHREAD_MUTEX_RECURSIVE) return ++state.__count, 0;
-    if (state.__owner == self && kind == PTHREAD_MUTEX_ERRORCHECK && patience.error != EBUSY)
+  auto& state = as<Mutex>(mutex);
+  const int kind = kind_of(state), self = own_number();
+  if (state.state != Mutex::kFree) {
+    if (state.owner == self && kind == PTHREAD_MUTEX_RECURSIVE) return ++state.depth, 0;
+    if (state.owner == self && kind == PTHREAD_MUTEX_ERRORCHECK && patience.error != EBUSY)
       return EDEADLK;
     const auto is_taken = [&] {
-      if (state.__lock != kFree) state.__lock = kWanted;
-      return state.__lock != kFree;
+      if (state.state != Mutex::kFree) state.state = Mutex::kWanted;
+      return state.state != Mutex::kFree;
     };
-    if (const int error = wait_until_free(mutex, patience, is_taken, [&] { return state.__owner; }))
+    if (const int error = wait_until_free(mutex, patience, is_taken, [&] { return state.owner; }))
       return error;
   }
-  state.__lock = kTaken;
-  state.__owner = self;
-  state.__count = state.__nusers = 1;
+  state.state = Mutex::kTaken;
+  state.owner = self;
+  state.depth = state.users = 1;
   return 0;
 }
 
 // ---- Read-write locks ----
 
 int lock_to_read(pthread_rwlock_t* lock, const Patience& patience) {
-  auto& state = lock->__data;
-  if (state.__cur_writer == own_number() && patience.error != EBUSY) return EDEADLK;
-  const bool prefers_writers = state.__flags == PTHREAD_RWLOCK_PREFER_WRITER_NONRECURSIVE_NP;
+  auto& state = as<SharedLock>(lock);
+  if (state.writer == own_number() && patience.error != EBUSY) return EDEADLK;
+  const bool prefers_writers = state.kind == PTHREAD_RWLOCK_PREFER_WRITER_NONRECURSIVE_NP;
   const int error = wait_until_free(
       lock, patience,
-      [&] { return state.__cur_writer != 0 || (prefers_writers && state.__writers > 0); },
-      [&] { return state.__cur_writer; });
+      [&] { return state.writer != 0 || (prefers_writers && state.waiting_writers > 0); },
+      [&] { return state.writer; });
   if (error != 0) return error;
-  ++state.__readers;
-  state.__pad3 ^= own_number();  // So a lone reader is known, and can be named in a deadlock.
+  ++state.readers;
+  state.readers_numbers ^= own_number();
   return 0;
 }
 
 int lock_to_write(pthread_rwlock_t* lock, const Patience& patience) {
-  auto& state = lock->__data;
-  if (state.__cur_writer == own_number() && patience.error != EBUSY) return EDEADLK;
-  ++state.__writers;
+  auto& state = as<SharedLock>(lock);
+  if (state.writer == own_number() && patience.error != EBUSY) return EDEADLK;
+  ++state.waiting_writers;
   const int error = wait_until_free(
-      lock, patience, [&] { return state.__cur_writer != 0 || state.__readers > 0; },
-      [&] { return state.__readers == 1 ? static_cast<int>(state.__pad3) : state.__cur_writer; });
-  --state.__writers;
+      lock, patience, [&] { return state.writer != 0 || state.readers > 0; },
+      [&] { return state.readers == 1 ? state.readers_numbers : state.writer; });
+  --state.waiting_writers;
   if (error == 0) {
-    state.__cur_writer = own_number();
+    state.writer = own_number();
   } else {
     wake_all(lock);  // Readers may have been waiting behind it.
   }
@@ -117,9 +121,6 @@ int lock_to_write(pthread_rwlock_t* lock, const Patience& patience) {
 }
 
 // ---- Spin locks ----
-
-// As glibc has it. One that is taken has minus its holder's number.
-constexpr int kFreeSpinLock = 1;
 
 int lock(pthread_spinlock_t* lock, const Patience& patience) {
   const int error = wait_until_free(
@@ -133,20 +134,38 @@ int lock(pthread_spinlock_t* lock, const Patience& patience) {
 int lock_mutex(pthread_mutex_t* mutex) { return lock(mutex, {"pthread_mutex_lock"}); }
 
 int unlock_mutex(pthread_mutex_t* mutex) {
-  auto& state = mutex->__data;
-  const int kind = kind_of(mutex);
+  auto& state = as<Mutex>(mutex);
+  const int kind = kind_of(state);
   if (kind == PTHREAD_MUTEX_RECURSIVE || kind == PTHREAD_MUTEX_ERRORCHECK) {
-    if (state.__owner != own_number()) return EPERM;
-    if (--state.__count > 0) return 0;
+    if (state.owner != own_number()) return EPERM;
+    if (--state.depth > 0) return 0;
   }
-  if (state.__lock == kWanted) wake_all(mutex);
-  state.__lock = kFree;
-  state.__owner = 0;
-  state.__count = state.__nusers = 0;
+  if (state.state == Mutex::kWanted) wake_all(mutex);
+  state.state = Mutex::kFree;
+  state.owner = 0;
+  state.depth = state.users = 0;
   return 0;
 }
 
 extern "C" {
+
+int __wrap_pthread_mutex_init(pthread_mutex_t* mutex, const pthread_mutexattr_t* options) {
+  if (!is_emulated(mutex)) return __real_pthread_mutex_init(mutex, options);
+  int kind = PTHREAD_MUTEX_DEFAULT, robustness = PTHREAD_MUTEX_STALLED;
+  if (options != nullptr) {
+    pthread_mutexattr_gettype(options, &kind);
+    pthread_mutexattr_getrobust(options, &robustness);
+  }
+  cleared_as<Mutex>(mutex).kind = kind | (robustness == PTHREAD_MUTEX_ROBUST ? Mutex::kRobust : 0);
+  return 0;
+}
+
+int __wrap_pthread_mutex_destroy(pthread_mutex_t* mutex) {
+  if (!is_emulated(mutex)) return __real_pthread_mutex_destroy(mutex);
+  if (as<Mutex>(mutex).users != 0) return EBUSY;
+  as<Mutex>(mutex).kind = Mutex::kDestroyed;
+  return 0;
+}
 
 int __wrap_pthread_mutex_lock(pthread_mutex_t* mutex) {
   if (!is_emulated(mutex)) return note_real_lock(__runtime_pthread_mutex_lock(mutex), 1);
@@ -174,6 +193,18 @@ int __wrap_pthread_mutex_unlock(pthread_mutex_t* mutex) {
   const int error = unlock_mutex(mutex);
   yield_to_foreground();
   return error;
+}
+
+int __wrap_pthread_rwlock_init(pthread_rwlock_t* lock, const pthread_rwlockattr_t* options) {
+  if (!is_emulated(lock)) return __real_pthread_rwlock_init(lock, options);
+  int kind = PTHREAD_RWLOCK_DEFAULT_NP;
+  if (options != nullptr) pthread_rwlockattr_getkind_np(options, &kind);
+  cleared_as<SharedLock>(lock).kind = kind;
+  return 0;
+}
+
+int __wrap_pthread_rwlock_destroy(pthread_rwlock_t* lock) {
+  return is_emulated(lock) ? 0 : __real_pthread_rwlock_destroy(lock);
 }
 
 int __wrap_pthread_rwlock_rdlock(pthread_rwlock_t* lock) {
@@ -222,14 +253,24 @@ int __wrap_pthread_rwlock_timedwrlock(pthread_rwlock_t* lock, const timespec* en
 
 int __wrap_pthread_rwlock_unlock(pthread_rwlock_t* lock) {
   if (!is_emulated(lock)) return note_real_lock(__runtime_pthread_rwlock_unlock(lock), -1);
-  auto& state = lock->__data;
-  if (state.__cur_writer != 0) {
-    state.__cur_writer = 0;
-  } else if (state.__readers > 0) {
-    state.__pad3 = --state.__readers > 0 ? state.__pad3 ^ own_number() : 0;
+  auto& state = as<SharedLock>(lock);
+  if (state.writer != 0) {
+    state.writer = 0;
+  } else if (state.readers > 0) {
+    state.readers_numbers = --state.readers > 0 ? state.readers_numbers ^ own_number() : 0;
   }
   wake_waiters(lock);
   return 0;
+}
+
+int __wrap_pthread_spin_init(pthread_spinlock_t* spin_lock, int is_shared) {
+  if (!is_emulated(spin_lock)) return __real_pthread_spin_init(spin_lock, is_shared);
+  *spin_lock = kFreeSpinLock;
+  return 0;
+}
+
+int __wrap_pthread_spin_destroy(pthread_spinlock_t* spin_lock) {
+  return is_emulated(spin_lock) ? 0 : __real_pthread_spin_destroy(spin_lock);
 }
 
 int __wrap_pthread_spin_lock(pthread_spinlock_t* spin_lock) {
