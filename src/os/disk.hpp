@@ -1,7 +1,9 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -37,6 +39,9 @@ class File {
   virtual void forget_cached(uint64_t offset, uint64_t size) = 0;
   // Makes earlier writes durable. If it throws they may be gone, even if a later sync() succeeds.
   virtual Task<> sync() = 0;
+  // How long the device took over the sync that ended last, without any wait for a thread or a
+  // core. Nothing, if that is not known.
+  virtual std::optional<std::chrono::nanoseconds> time_of_last_sync() const { return std::nullopt; }
   // False if another process has the lock. It ends when the file is closed.
   virtual bool try_lock() = 0;
   // Whether it is known to have no name any more.

@@ -2,12 +2,17 @@
 
 #include <cstdint>
 #include <limits>
+#include <memory>
 
 #include "os/disk.hpp"
 #include "os/loop.hpp"
 #include "os/network.hpp"
 
 namespace tickrec::os {
+
+class Budget;
+class Detector;
+struct Timings;
 
 // Unpredictable on a real host, and seeded in a simulation. It suits <random> and std::shuffle.
 class Random {
@@ -34,11 +39,26 @@ class Random {
 };
 
 // All that a service may touch outside itself: os::RealHost or sim::Process.
-struct Host {
+class Host {
+ public:
+  // A process of its own, with a fresh budget and detector. The four must outlive it.
+  Host(Loop& loop, Random& random, Network& network, Disk& disk);
+  // The same process, with another view of its disk.
+  Host(const Host& same, Disk& disk);
+
   Loop& loop;
   Random& random;
   Network& network;
   Disk& disk;
+  Timings& timings;
+  Budget& budget;
+  Detector& detector;
+
+ private:
+  struct Process;
+  Host(Loop& loop, Random& random, Network& network, Disk& disk, std::shared_ptr<Process> process);
+
+  std::shared_ptr<Process> process_;
 };
 
 }  // namespace tickrec::os

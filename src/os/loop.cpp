@@ -3,6 +3,14 @@
 #include <algorithm>
 
 namespace tickrec::os {
+namespace {
+
+// A process that was frozen is no slower afterwards for having been frozen longer.
+constexpr Duration kLongestLag = std::chrono::seconds(4);
+constexpr Duration kLagHalfLife = std::chrono::milliseconds(250);
+constexpr Duration kLeastLag = std::chrono::milliseconds(1);
+
+}  // namespace
 
 Timer& Timer::operator=(Timer other) noexcept {
   std::swap(loop_, other.loop_);
@@ -31,8 +39,20 @@ void Loop::post(std::function<void()> callback) {
   timer.loop_ = nullptr;
 }
 
+Duration Loop::lag() const {
+  const int64_t halvings = (now() - peak_lag_at_) / kLagHalfLife;
+  return Duration(peak_lag_.count() >> std::clamp<int64_t>(halvings, 0, 63));
+}
+
+void Loop::note_lag(Duration lag) {
+  if (lag < kLeastLag || lag < this->lag()) return;
+  peak_lag_ = std::min(lag, kLongestLag);
+  peak_lag_at_ = now();
+}
+
 void Loop::run_due() {
   const Timer::Key limit{now(), scheduled_};
+  if (next_due() < limit.first) note_lag(limit.first - std::max(next_due(), running_since_));
   while (!queue_.empty() && queue_.begin()->first < limit) {
     queue_.extract(queue_.begin()).mapped()();
   }

@@ -46,6 +46,11 @@ class Loop {
   // Runs `work` on another thread, then `done` on this one. Use os::offload.
   virtual void run_elsewhere(std::function<void()> work, std::function<void()> done) = 0;
 
+  // How late callbacks have run just now, for want of a core or behind others: a peak that fades.
+  Duration lag() const;
+  // Something else has waited as long for this loop.
+  void note_lag(Duration lag);
+
   Timer at(Time time, std::function<void()> callback);
   Timer after(Duration delay, std::function<void()> callback) {
     return at(now() + delay, std::move(callback));
@@ -56,6 +61,8 @@ class Loop {
  protected:
   // Runs the callbacks that were due when it was called.
   void run_due();
+  // For a loop that is run only now and then. The time until now was no lag.
+  void begin_running() { running_since_ = now(); }
   Time next_due() const { return queue_.empty() ? kNever : queue_.begin()->first.first; }
   // Called when a callback is scheduled ahead of all others.
   virtual void on_earliest(Time /*time*/) {}
@@ -64,6 +71,9 @@ class Loop {
   friend class Timer;
   std::map<Timer::Key, std::function<void()>> queue_;
   uint64_t scheduled_ = 0;
+  Time running_since_ = Time::min();
+  Duration peak_lag_{};
+  Time peak_lag_at_;
 };
 
 }  // namespace tickrec::os

@@ -24,6 +24,8 @@ constexpr Lane bulk_lane(unsigned number) {
   return number == 0 ? Lane::kBulk : Lane{static_cast<uint8_t>(kFirstUnnamed + number)};
 }
 constexpr Duration kDeadPath = std::chrono::seconds(3);
+// A new connection costs a handshake, so one outlasts the pauses between a room's checkpoints.
+constexpr Duration kIdleLife = std::chrono::minutes(2);
 
 // What answers calls at an address. `waited` is at least how long the peer's bytes lay on this
 // machine before the process came to them.
@@ -52,6 +54,7 @@ class Network {
   // Throws kUnavailable if no reply comes in time, and kDenied if the peer turns this token away.
   // A timeout keeps the connection unless the path is dead, since a handshake costs a slow server
   // more than ten calls.
+  // Services use protocol::call(), which tells the detector and the budget.
   virtual Task<Bytes> call(Address to, Bytes request, Duration timeout, Lane lane) = 0;
   // `service` must outlive the listener.
   virtual std::unique_ptr<Listener> listen(const Address& address, Service& service) = 0;

@@ -50,6 +50,7 @@ class RealLoop : public Loop {
   void run_until(const std::function<bool()>& done) {
     const auto keep_running = asio::make_work_guard(io_);
     io_.restart();
+    begin_running();
     while (!done()) {
       if (next_due() > now()) {
         io_.run_one_until(next_due());

@@ -15,8 +15,6 @@ namespace {
 using boost::asio::ip::tcp;
 using namespace std::chrono_literals;
 
-// A new connection costs a handshake, so one outlasts the pauses between a room's checkpoints.
-constexpr auto kIdleLife = 2min;
 // After this, TCP itself would send the first packet again, and then wait ever longer.
 constexpr auto kSlowConnect = 1s;
 

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <functional>
 #include <optional>
+#include <vector>
 
-#include "os/allowance.hpp"
+#include "os/budget.hpp"
+#include "os/detector.hpp"
 #include "os/host.hpp"
 #include "os/scope.hpp"
 
@@ -31,43 +33,44 @@ class Backoff {
   os::Duration latest_{};
 };
 
-// Limits the calls that one process adds because a peer is slow. When all peers are slow, every
-// such call makes them slower.
-class RetryBudget {
- public:
-  bool take(os::Time now) {
-    if (allowance_.ready_at() > now) return false;
-    allowance_.spend(now, 1);
-    return true;
-  }
-
- private:
-  // Enough for a command or a room to get round a few frozen peers at once.
-  os::Allowance allowance_{/*per_second=*/2, /*burst=*/20};
+// Rule 39: only the first caller hedges.
+enum class Hedging : uint8_t {
+  kIfSlow,  // A person waits, and this process is the first to ask.
+  kNever,   // For background work, and for a server that asks on behalf of its caller.
 };
 
-// Asks peers 0 to `peers` - 1 in turn until one answers, and returns its number and its answer. The
-// next is brought in when one fails with kUnavailable, or after `patience` if the budget allows.
-// Any other Error is an answer. If none answers, the outcome is the last failure.
+// The places in `peers`, from `first` round to the one before it, but with the silent ones last.
+std::vector<size_t> silent_last(const os::Detector& detector, const std::vector<os::Address>& peers,
+                                size_t first = 0);
+
+// Asks `peers` in turn until one answers, and returns its place and its answer. It begins at
+// `first`, and leaves silent ones to the end. The next is brought in when one fails with
+// kUnavailable, or as a hedge after about `patience`. Any other Error is an answer. If none
+// answers, the outcome is the last failure.
 template <typename T>
-os::Task<typename os::Group<size_t, T>::Finished> ask_any(os::Loop& loop, size_t peers,
+os::Task<typename os::Group<size_t, T>::Finished> ask_any(os::Host& host,
+                                                          std::vector<os::Address> peers,
                                                           std::function<os::Task<T>(size_t)> ask,
-                                                          os::Duration patience,
-                                                          RetryBudget& budget) {
-  TICKREC_ASSERT(peers > 0);
-  os::Group<size_t, T> calls(loop);
+                                                          os::Duration patience, Hedging hedging,
+                                                          size_t first = 0) {
+  TICKREC_ASSERT(!peers.empty());
+  const std::vector<size_t> order = silent_last(host.detector, peers, first);
+  os::Group<size_t, T> calls(host.loop);
   size_t asked = 0;
   for (bool ask_next = true;;) {
-    if (ask_next && asked < peers) {
-      calls.add(asked, ask(asked));
+    if (ask_next && asked < order.size()) {
+      calls.add(order[asked], ask(order[asked]));
       ++asked;
     }
-    auto finished = co_await calls.next(asked < peers ? loop.now() + patience : os::kNever);
-    ask_next = finished || budget.take(loop.now());
+    os::Time hedge_at = os::kNever;
+    if (asked < order.size() && hedging == Hedging::kIfSlow)
+      hedge_at = host.loop.now() + host.detector.patience(peers[order[asked - 1]], patience);
+    auto finished = co_await calls.next(hedge_at);
+    ask_next = finished || host.budget.take_hedge();
     if (!finished) continue;
     const auto& outcome = finished->outcome;
     const bool answered = outcome || outcome.error().cause() != Cause::kUnavailable;
-    if (answered || (asked == peers && calls.pending() == 0)) co_return std::move(*finished);
+    if (answered || (asked == order.size() && calls.pending() == 0)) co_return std::move(*finished);
   }
 }
 

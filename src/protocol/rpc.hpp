@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "format/records.hpp"
+#include "os/allowance.hpp"
 #include "os/host.hpp"
 #include "os/turnstile.hpp"
 #include "protocol/access.hpp"
@@ -41,12 +42,28 @@ os::Task<Reply> decode_reply(os::Task<Bytes> call) {
 }
 }  // namespace detail
 
+// Makes a call that is encoded already, and gives the reply's frame. All calls go through here, so
+// that the detector hears of them. One on the upkeep lane first waits, outside its `timeout`, until
+// the budget has room for its connection.
+os::Task<Bytes> exchange(os::Host& host, os::Address to, Bytes request, os::Duration timeout,
+                         os::Lane lane = os::Lane::kUrgent);
+
+// Run this beside a call that may take long. It ends when the peer has fallen silent, which takes
+// at least twice `least`, or says that it is stalled. It pings only while nothing else is heard
+// from there, and all that watch one peer share their pings. It does not throw.
+os::Task<> until_silent(os::Host& host, os::Address peer, os::Duration least);
+
+// "Busy" is an answer (rule 40): the server is well, and the same call may work later. It is a
+// kUnavailable whose text has the words "too busy". `with` completes "too busy with".
+[[noreturn]] void fail_busy(std::string_view with);
+bool is_busy(const Error& error);
+
 // `request` is serialised at once, so it need not outlive the task.
 template <typename Request>
 os::Task<typename Request::Reply> call(os::Host& host, os::Address to, const Request& request,
                                        os::Duration timeout, os::Lane lane = os::Lane::kUrgent) {
   return detail::decode_reply<typename Request::Reply>(
-      host.network.call(std::move(to), detail::encode_request(request, timeout), timeout, lane));
+      exchange(host, std::move(to), detail::encode_request(request, timeout), timeout, lane));
 }
 
 // The request in `frame`, if it is of this type. For tools that watch calls go by.
@@ -61,7 +78,7 @@ std::optional<Request> request_in(BytesView frame) {
 // when one fails or is slow, so a request may reach several.
 class Gateways {
  public:
-  Gateways(os::Host& host, std::vector<os::Address> addresses);
+  Gateways(os::Host& host, std::vector<os::Address> addresses, Hedging hedging = Hedging::kIfSlow);
 
   static constexpr os::Duration kPatience = std::chrono::milliseconds(250);
   static constexpr os::Duration kTimeout = std::chrono::seconds(10);
@@ -75,7 +92,7 @@ class Gateways {
         ask(detail::encode_request(request, timeout), timeout, patience));
   }
   const std::vector<os::Address>& addresses() const { return addresses_; }
-  // Starting with the one that answered last.
+  // Starting with the one that answered last, and with the silent ones at the end.
   std::vector<os::Address> in_turn() const;
   void set_addresses(std::vector<os::Address> addresses) { addresses_ = std::move(addresses); }
 
@@ -85,7 +102,7 @@ class Gateways {
   os::Host& host_;
   std::vector<os::Address> addresses_;
   size_t preferred_;
-  RetryBudget budget_;
+  Hedging hedging_;
 };
 
 // Routes requests to handlers. Destroying it cancels the ones in progress, so declare it after
@@ -123,6 +140,11 @@ class Server : os::Service {
     add_upkeep(Request().GetTypeName(), roles, std::move(handle));
   }
 
+  // Every reply says how this server is. `describe` adds what only its owner knows.
+  void describe_with(std::function<void(os::Condition&)> describe) {
+    describe_ = std::move(describe);
+  }
+
   // Whether a caller has just waited long for this server. It may then have missed any news.
   bool is_behind() const { return loop_.now() < behind_until_; }
   os::Address address() const { return listener_->address(); }
@@ -155,6 +177,7 @@ class Server : os::Service {
   void admit(const std::string& token, os::Duration waited) override;
   os::Task<Bytes> answer(std::string token, Bytes request, os::Duration waited) override;
   void note_wait(os::Duration waited);
+  void stamp(Bytes& reply) const;
 
   os::Loop& loop_;
   Gatekeeper& gatekeeper_;
@@ -162,6 +185,7 @@ class Server : os::Service {
   os::Turnstile upkeep_line_;
   uint64_t upkeep_bytes_ = 0;  // In that line.
   os::Time behind_until_;
+  std::function<void(os::Condition&)> describe_;
   std::map<std::string, Route, std::less<>> routes_;
   std::unique_ptr<os::Listener> listener_;
 };

@@ -98,12 +98,12 @@ os::Task<GetStanding::Reply> Seeds::ask_ledger(GetStanding request) {
   constexpr size_t kMostAsked = 4;
   GetStanding::Reply best;
   if (empty()) co_return best;
-  const std::vector<os::Address> seeds = any_.in_turn();
+  std::vector<os::Address> seeds = any_.in_turn();
+  seeds.resize(std::min(seeds.size(), kMostAsked));
   const std::function<os::Task<bool>(size_t)> ask_one = [&](size_t turn) {
     return confirm_standing(call(host_, seeds[turn], request, kTimeForOtherSeeds), best);
   };
-  RetryBudget budget;
-  co_await ask_any(host_.loop, std::min(seeds.size(), kMostAsked), ask_one, kFindPatience, budget);
+  co_await ask_any(host_, seeds, ask_one, kFindPatience, Hedging::kIfSlow);
   co_return best;
 }
 

@@ -84,6 +84,9 @@ class Recorder::Service {
     info_.set_kernel(options_.kernel);
     info_.set_zone(options_.zone);
     add_routes();
+    server_.describe_with([this](os::Condition& condition) {
+      condition.stalled = ready() && store_->volume.health().is_stalled();
+    });
     tasks_.spawn(start());
   }
 
@@ -577,7 +580,7 @@ class Recorder::Service {
   schedule::Roster workers_{host_};
   Identity identity_;
   DataDisk data_disk_{host_.disk, identity_};
-  os::Host data_host_{host_.loop, host_.random, host_.network, data_disk_};
+  os::Host data_host_{host_, data_disk_};
   const uint64_t boot_;
   const os::Time started_ = host_.loop.now();
   protocol::RecorderInfo info_;
