@@ -112,6 +112,10 @@ class Child {
     switch (order.kind()) {
       case Order::LOAD:
         game_.emplace(library_path(), marks_);
+        for (const auto& [address, size] : order.watched_globals()) {
+          const BytesView global(reinterpret_cast<const char*>(address), size);
+          watched_globals_.emplace_back(global, global);
+        }
         if (order.doubts_unknown_files()) game_->io().simulate_for_patch();
         if (order.has_usual_readings()) game_->io().simulate_other_play(order.usual_readings());
         if (order.invents_other_results()) game_->io().invent_other_results();
@@ -161,6 +165,8 @@ class Child {
     for (const auto& [name, digest] : game_->io().other_settings())
       (*answer_.mutable_other_settings())[printable(name)] = digest;
     answer_.set_has_left_other_files(game_->io().has_left_other_files());
+    answer_.set_has_other_outside_globals(std::ranges::any_of(
+        watched_globals_, [](const auto& global) { return global.first != global.second; }));
     for (const uint32_t thread : game_->interrupted_threads()) answer_.add_busy_threads(thread);
     describe_step(order);
     return true;
@@ -335,6 +341,7 @@ class Child {
   std::optional<capture::Hasher> hasher_;
   std::optional<AbsentChunks> absent_;
   std::vector<uint32_t> changed_;
+  std::vector<std::pair<BytesView, Bytes>> watched_globals_;  // Each with its first value.
   bool is_unwatched_ = false;
   bool has_departed_ = false;
 };

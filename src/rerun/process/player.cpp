@@ -110,6 +110,8 @@ void Player::load(BytesView library) {
   if (options_.usual_readings) order.set_usual_readings(*options_.usual_readings);
   order.set_invents_other_results(options_.invents_other_results);
   if (options_.still_step) order.set_still_step(options_.still_step->number());
+  order.mutable_watched_globals()->insert(options_.watched_globals.begin(),
+                                          options_.watched_globals.end());
   order.set_doubts_unknown_files(options_.is_patch && !options_.afresh);
   send(order);
   if (!options_.allowed_imports) return;

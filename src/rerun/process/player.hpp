@@ -36,6 +36,8 @@ struct PlayerOptions {
   // These vary what rdtsc and its kin give: see ingame::ResultsStart.
   bool invents_other_results = false;
   std::optional<Step> still_step;
+  // Sizes by address, outside the world. Each answer says whether one of them has changed.
+  std::map<uint64_t, uint64_t> watched_globals;
   bool may_write_file = false;  // The one that the Player is given.
 
   // For a run of which the user sees only the outcome.

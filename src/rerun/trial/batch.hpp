@@ -11,7 +11,7 @@
 namespace tickrec::rerun {
 
 // Goes up whenever a release corrects its verdicts, so that a batch can do without older workers.
-constexpr int kVerdictRules = 3;
+constexpr int kVerdictRules = 4;
 
 // A trial's report as the API gives it: with its "text", and with a "proof" if one was asked for
 // and there is something to prove.

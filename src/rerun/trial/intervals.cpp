@@ -1,21 +1,25 @@
 #include "rerun/trial/intervals.hpp"
 
+#include "rerun/trial/outside_state.hpp"
+
 namespace tickrec::rerun {
 
-Step last_step_like_live_room(const Occasion& occasion, StepRange steps, const Bytes& grafted,
+Step last_step_like_live_room(const Occasion& occasion, StepRange steps, const Snapshot& grafted,
                               const PatchedStep& on_step) {
   const Trial& trial = occasion.trial;
   Step agreed = steps.first;
+  const OutsideState outside(occasion, *grafted.program);
+  if (outside.may_be_unseen()) return agreed;
   try {
     Replay patched(occasion.recording, steps,
-                   {.player = occasion.patch_player.silent(), .uses_spare_cores = trial.jobs > 1},
-                   &grafted);
+                   {.player = outside.player(), .uses_spare_cores = trial.jobs > 1},
+                   &grafted.library);
     while (!patched.at_end()) {
       patched.advance();
       // What it leaves outside its world would not reach the next interval.
       const Answer& answer = patched.answer();
       if (!patched.record().hash || !answer.other_settings().empty() ||
-          answer.has_left_other_files())
+          answer.has_left_other_files() || outside.is_kept_after(answer))
         break;
       if (on_step) on_step(patched);
       agreed = std::max(agreed, patched.step());

@@ -209,7 +209,7 @@ class LateSetUp {
       if (start && start->world == earliest.world && !trial_.player.afresh &&
           !start->first_answers) {
         const Step agreed =
-            last_step_like_live_room(occasion_, {earliest.step, recorded_.step}, start->library);
+            last_step_like_live_room(occasion_, {earliest.step, recorded_.step}, *start);
         if (agreed == recorded_.step) {
           other.emplace();
           return;

@@ -60,17 +60,24 @@ Report play(const Occasion& occasion, const PatchedStart& start) {
   trial.steps.first = start.patched.step;
   InstructionDoubts instructions;
   const PatchedStep note = [&](const Replay& patched) { instructions.note(patched); };
+  RecordedFiles files = start.recorded_files;
+  files.note(occasion.recording.set_up_readings());
   PatchedStart later = start;
   if (can_play_intervals(occasion, start)) {
+    const PatchedStep note_interval = [&](Replay& patched) {
+      note(patched);
+      files.note(patched.record().readings);
+    };
     const Step stalled = stalled_step(occasion.recording, trial).value_or(trial.steps.last);
     const Step agreed = last_step_like_live_room(occasion, {trial.steps.first, stalled - 1},
-                                                 start.patched.library, note);
+                                                 start.patched, note_interval);
     later.original = later.patched =
         recorded_at(occasion.recording, {agreed, trial.steps.last}, trial);
     later.patched.library = start.patched.library;
     later.patched.program = start.patched.program;
   }
   Report report = play_pair(occasion.recording, trial, later, occasion.patch_player, note);
+  report.recorded_files.add(files);
   if (!report.doubt) instructions.vouch_for(occasion, start, report);
   doubt_endless_work(occasion, start, report);
   return report;

@@ -272,6 +272,7 @@ class PatchedPair {
     if (!patched_.replay) return;
     if (!has_original_started_) note_agreement(step);
     patched_.look();
+    report_.recorded_files.note(patched_.replay->record().readings);
     if (patched_.exit && patched_.exit->step == step)
       is_exit_compared_ = original_.replay || original_.stop;
     if (!patched_.exit || patched_.exit->step == step)

@@ -5,7 +5,7 @@
 namespace tickrec::rerun {
 
 // Told of each step of a patch, up to its first difference.
-using PatchedStep = std::function<void(const Replay& patched)>;
+using PatchedStep = std::function<void(Replay& patched)>;
 
 // Plays a patch from `start` to the trial's last step, and reports where it first departs from the
 // original. The original is played only from where the live room's log cannot stand in for it.

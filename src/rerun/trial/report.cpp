@@ -183,7 +183,7 @@ std::string patch_lines(const Report& report) {
     text += fmt::format("Cut short: {} {}\n", cut_short_text(report), report.cut_short->why.advice);
   text += method_line(report);
   if (report.is_confirmed) text += "Confirmed in a room of its own, from step 0.\n";
-  return text + untried_line(report) + start_lines(report);
+  return text + untried_line(report) + start_lines(report) + report.recorded_files.line();
 }
 
 std::string check_lines(const Side& side, std::string_view whose) {
@@ -330,6 +330,7 @@ Json to_json(const Report& report) {
       {"carried_over", report.notes},
       {"started_afresh", report.started_afresh},
       {"not_compared", report.not_compared},
+      {"recorded_files", report.recorded_files.names()},
       {"times_ms", report.stage_times.json()}};
   StepSet untried;
   if (report.untried) untried.add(*report.untried);

@@ -11,6 +11,7 @@
 #include "rerun/checks/check.hpp"
 #include "rerun/process/stop.hpp"
 #include "rerun/replay/stage_times.hpp"
+#include "rerun/trial/recorded_files.hpp"
 #include "rerun/trial/verdict.hpp"
 #include "state/compare/comparison.hpp"
 
@@ -83,6 +84,7 @@ struct Report {
   std::optional<DoubtfulStep> cut_short;
   std::vector<std::string> not_compared;  // What only one build has, and what the user ignores.
   std::vector<std::string> new_state;     // The fields and globals that only the patch has.
+  RecordedFiles recorded_files;
   std::optional<Proof> proof;
 
   StageTimes stage_times;

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/bytes.hpp"
+
+namespace tickrec::rerun {
+
+// Rule 48: the files that a patch was given as the live room had found them. It names the first
+// thousand that it meets, and no device or file of the kernel's.
+class RecordedFiles {
+ public:
+  void note(BytesView packed_readings);
+  void add(const RecordedFiles& other);
+
+  // Safe for a terminal. Those that the room read come before those that it did not find.
+  std::vector<std::string> names() const;
+  // A whole line, or nothing if there are no such files.
+  std::string line() const;
+
+ private:
+  using Paths = std::set<std::string, std::less<>>;
+
+  Paths read_;
+  Paths missing_;
+};
+
+}  // namespace tickrec::rerun
