@@ -4,7 +4,6 @@
 
 #include "format/window.hpp"
 #include "os/scope.hpp"
-#include "protocol/mark_lookup.hpp"
 #include "protocol/steps_lookup.hpp"
 
 namespace tickrec::protocol {
@@ -12,6 +11,8 @@ namespace {
 
 // Only a gateway can tell a mark that was lost from one that never was. It has this long to say so.
 constexpr os::Duration kTimeToExplain = std::chrono::seconds(1);
+// A ledger that is well has long answered by then.
+constexpr os::Duration kTimeToHearLedger = std::chrono::seconds(2);
 
 bool is_session_alone(const std::string& id, bool session, bool mark) {
   if (session && mark)
@@ -42,8 +43,52 @@ os::Task<Reply> Directory::first_of(os::Task<Reply> from_recorders, os::Task<Rep
   co_return std::move(knows_better ? *second->outcome : *first);
 }
 
-os::Task<LocateMark::Reply> Directory::locate(LocateMark request) {
-  return first_of(ask_recorders(request), gateways_.call(request));
+struct Directory::Search {
+  explicit Search(os::Loop& loop) : began(loop.now()), changed(loop) {}
+
+  os::Time began;
+  std::optional<LocateMark::Reply> found;
+  std::optional<os::Outcome<LocateMark::Reply>> outcome;
+  os::Signal changed;
+};
+
+os::Task<> Directory::run(std::shared_ptr<Search> search, LocateMark request) {
+  const OnFound on_found = [&search](const LocateMark::Reply& found) {
+    search->found = found;
+    search->changed.notify();
+  };
+  search->outcome = co_await os::attempt(locate(std::move(request), on_found));
+  search->changed.notify();
+}
+
+os::Task<LocateMark::Reply> Directory::find(LocateMark request) {
+  const auto search = std::make_shared<Search>(seeds_.host().loop);
+  tasks_.spawn(run(search, std::move(request)));
+  while (!search->found && !search->outcome) co_await search->changed.wait();
+  if (search->outcome) co_return std::move(**search->outcome);
+  search->found->set_provisional(true);
+  provisional_[search->found->holds(0).mark().id()] = search;
+  co_return *search->found;
+}
+
+os::Task<LocateMark::Reply> Directory::confirm(LocateMark::Reply found) {
+  if (!found.provisional()) co_return found;
+  const Bytes& mark = found.holds(0).mark().id();
+  if (auto earlier = provisional_.extract(mark)) {
+    Search& search = *earlier.mapped();
+    // A play may have kept this process from its calls, and then their failure means nothing.
+    const bool is_recent = seeds_.host().loop.now() < search.began + kTimeToHearLedger;
+    while (is_recent && !search.outcome) co_await search.changed.wait();
+    if (is_recent || (search.outcome && *search.outcome && (*search.outcome)->confirmed()))
+      co_return std::move(**search.outcome);
+  }
+  LocateMark request;
+  request.set_mark(to_hex(mark));
+  co_return co_await locate(std::move(request));
+}
+
+os::Task<LocateMark::Reply> Directory::locate(LocateMark request, OnFound on_found) {
+  return first_of(ask_recorders(request, std::move(on_found)), gateways_.call(request));
 }
 
 os::Task<LocateSteps::Reply> Directory::locate(LocateSteps request) {
@@ -88,11 +133,11 @@ os::Task<Findings> Directory::find_one(Subject subject) {
   co_return found;
 }
 
-os::Task<LocateMark::Reply> Directory::ask_recorders(LocateMark request) {
+os::Task<LocateMark::Reply> Directory::ask_recorders(LocateMark request, OnFound on_found) {
   Findings found = co_await find_one(subject_of(request.mark(), Subject::MARK));
   os::Task<GetStanding::Reply> standing = seeds_.standing_of(found.matches(0).id());
-  co_return co_await look_up_mark(seeds_, std::move(found), std::move(standing),
-                                  Locating::kCommand);
+  co_return co_await look_up_mark(seeds_, std::move(found), std::move(standing), Locating::kCommand,
+                                  std::move(on_found));
 }
 
 os::Task<LocateSteps::Reply> Directory::ask_recorders(LocateSteps request) {

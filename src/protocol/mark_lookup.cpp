@@ -10,6 +10,7 @@
 #include "format/window.hpp"
 #include "os/scope.hpp"
 #include "protocol/fetcher.hpp"
+#include "protocol/lookup/vouch.hpp"
 #include "protocol/spread.hpp"
 
 namespace tickrec::protocol {
@@ -27,6 +28,8 @@ constexpr os::Duration kSplitsTime = 100ms;
 constexpr os::Duration kOtherHoldsTime = 250ms;
 // In a burst of new marks every holder is slow, and a survey for each would make that worse.
 constexpr os::Duration kCrowdedTime = 1s;
+// The ledger is asked once all holders have answered without a lease, or after this long.
+constexpr os::Duration kTimeToVouch = 250ms;
 // A read waits behind the leader's disk. With no quorum the answer comes at once, unconfirmed, so
 // only a ledger that is slow or frozen takes this long.
 constexpr os::Duration kLedgerTime = 3s;
@@ -57,7 +60,7 @@ class MarkLookup {
     if (is_survey(found_) && silent_in(found_, seeds.copies()) == 0) silent_ = 0;
   }
 
-  os::Task<LocateMark::Reply> run(os::Task<GetStanding::Reply> standing) {
+  os::Task<LocateMark::Reply> run(os::Task<GetStanding::Reply> standing, OnFound on_found) {
     const os::Time start = host_.loop.now();
     tasks_.spawn(hear_ledger(std::move(standing)));
     for (;;) {
@@ -67,13 +70,17 @@ class MarkLookup {
       const os::Time ledger_deadline = start + time_for_ledger();
       const bool awaits_ledger = (!standing_ || doubts_release()) && now < ledger_deadline;
       LocateMark::Reply reply = gather();
+      const bool has_window = !reply.holds().empty();
+      const os::Time enough =
+          has_window && pending_ > 0 ? first_answer_ + time_for_stragglers(reply) : now;
       os::Time wake = os::kNever;
-      if (!reply.holds().empty() && (silent_ || !is_survey_due(reply))) {
-        const os::Time enough = pending_ == 0 ? now : first_answer_ + time_for_stragglers(reply);
-        wake = std::max(enough, awaits_ledger ? ledger_deadline : now);
-        if (now >= wake) co_return reply;
+      if (has_window && now < enough && (awaits_ledger || silent_ || !is_survey_due(reply))) {
+        wake = enough;
       } else if (awaits_ledger) {
+        if (has_window && on_found && !is_said_to_be_binned_) std::exchange(on_found, {})(reply);
         wake = ledger_deadline;
+      } else if (has_window && (silent_ || !is_survey_due(reply))) {
+        co_return reply;
       } else if (silent_) {
         if (pending_ == 0) fail_without_holds();
       } else if (!surveying_) {
@@ -91,8 +98,12 @@ class MarkLookup {
   bool is_confirmed() const { return standing_ && standing_->confirmed(); }
 
   os::Task<> hear_ledger(os::Task<GetStanding::Reply> standing) {
-    for (;;) {
+    const os::Time latest = host_.loop.now() + kTimeToVouch;
+    while (caller_ == Locating::kCommand && pending_ > 0 && host_.loop.now() < latest)
+      co_await changed_.wait_until(latest);
+    while (!is_confirmed()) {
       os::Outcome<GetStanding::Reply> heard = co_await os::attempt(std::move(standing));
+      if (is_confirmed()) co_return;
       standing_ = heard ? std::move(*heard) : GetStanding::Reply();
       is_said_to_be_binned_ = is_said_to_be_binned_ || standing_->has_binned();
       found_.mutable_matches(0)->mutable_tombstones()->MergeFrom(standing_->tombstones());
@@ -101,6 +112,15 @@ class MarkLookup {
       co_await os::sleep(host_.loop, kPauseBeforeAskingAgain);
       standing = seeds_.standing_of(mark_.bytes());
     }
+  }
+
+  void take_vouch(const Vouch& vouch) {
+    if (caller_ != Locating::kCommand || is_confirmed() ||
+        !is_current(vouch, began_unix_ms_, host_.loop.unix_ms()))
+      return;
+    standing_.emplace().set_confirmed(true);
+    *standing_->mutable_windows() = vouch.windows();
+    found_.mutable_matches(0)->mutable_tombstones()->MergeFrom(vouch.withdrawals());
   }
 
   bool doubts_release() const { return is_said_to_be_binned_ && !is_confirmed(); }
@@ -156,6 +176,7 @@ class MarkLookup {
       was_dropped_ = true;
     } else {
       answer->mutable_recorder()->set_address(holder);
+      take_vouch(answer->vouch());
       is_said_to_be_binned_ = is_said_to_be_binned_ || answer->binned();
       first_answer_ = std::min(first_answer_, host_.loop.now());
       answers_.push_back(std::move(*answer));
@@ -306,6 +327,7 @@ class MarkLookup {
   const Locating caller_;
   Findings found_;
   const MarkId mark_;
+  const int64_t began_unix_ms_ = host_.loop.unix_ms();
   const unsigned unasked_;  // Silent recorders that may be holders too.
   bool are_silent_named_;   // `found_` names all of those, and all that a survey has missed.
   std::optional<GetStanding::Reply> standing_;
@@ -326,9 +348,10 @@ class MarkLookup {
 }  // namespace
 
 os::Task<LocateMark::Reply> look_up_mark(Seeds& seeds, Findings found,
-                                         os::Task<GetStanding::Reply> standing, Locating caller) {
+                                         os::Task<GetStanding::Reply> standing, Locating caller,
+                                         OnFound on_found) {
   MarkLookup lookup(seeds, std::move(found), caller);
-  co_return co_await lookup.run(std::move(standing));
+  co_return co_await lookup.run(std::move(standing), std::move(on_found));
 }
 
 }  // namespace tickrec::protocol
