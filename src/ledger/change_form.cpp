@@ -36,6 +36,14 @@ void check(const Join& join) {
   for (const protocol::RecorderInfo& other : join.others()) std::ignore = RecorderId(other.id());
 }
 
+void check(const Joins& joins) {
+  check_count(joins.joins_size());
+  for (const Join& join : joins.joins()) {
+    check(join);
+    if (join.has_old_records()) fail(Cause::kInvalid, "a recorder with old records joins alone");
+  }
+}
+
 void check(const Admit& admit) {
   check_count(admit.addresses_size());
   for (const std::string& address : admit.addresses()) check_name("an address", address);

@@ -16,6 +16,7 @@ void visit(const Change& change, Visitor visitor) {
   switch (change.kind_case()) {
       // clang-format off
     case Change::kJoin:       return visitor(change.join());
+    case Change::kJoins:      return visitor(change.joins());
     case Change::kMove:       return visitor(change.move());
     case Change::kSetDrain:   return visitor(change.set_drain());
     case Change::kNoteSilence: return visitor(change.note_silence());

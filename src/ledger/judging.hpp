@@ -80,6 +80,7 @@ void tend_admissions(TypedTable& rows, const Context& context);
 
 // member_changes.cpp
 void apply(Judging& judging, const Join& join);
+void apply(Judging& judging, const Joins& joins);
 void apply(Judging& judging, const Move& move);
 void apply(Judging& judging, const SetDrain& drain);
 void apply(Judging& judging, const NoteSilence& note);

@@ -19,10 +19,15 @@ size_t useful_count(size_t machines) {
   return machines < 3 ? machines : std::min(kMostKeepers, machines - 1 + machines % 2);
 }
 
+// A cluster with fewer others is too small for a seed's or a gateway's duties to matter.
+constexpr size_t kAmpleChoice = kMostKeepers + 4;
+
+// It stops at the most that could have seats, since Spread is for a few.
 size_t machines_of(std::span<const Candidate> candidates, Candidate::Standing worst) {
   protocol::Spread machines;
   for (const Candidate& candidate : candidates) {
     if (candidate.standing <= worst) machines.add(candidate.recorder);
+    if (machines.machines() == kMostKeepers) break;
   }
   return machines.machines();
 }
@@ -105,19 +110,22 @@ std::vector<RecorderInfo> choose_keepers(std::span<const Candidate> candidates) 
                std::min(kKeptDespiteSilence,
                         useful_count(machines_of(candidates, Standing::kSeatedButUnfit))));
 
+  const bool has_choice = std::cmp_greater_equal(
+      std::ranges::count(candidates, false, &Candidate::has_other_duties), kAmpleChoice);
+
   std::vector<RecorderInfo> chosen;
   protocol::Spread machines;
   std::map<std::string_view, size_t> in_zone;
   const auto rank = [&](const Candidate& candidate) {
     return std::tuple(candidate.standing == Standing::kSeatedButUnfit,
-                      in_zone[candidate.recorder.zone()], candidate.standing,
-                      std::string_view(candidate.recorder.id()));
+                      in_zone[candidate.recorder.zone()], has_choice && candidate.has_other_duties,
+                      candidate.standing, std::string_view(candidate.recorder.id()));
   };
   while (chosen.size() < wanted) {
     const Candidate* best = nullptr;
     for (const Candidate& candidate : candidates) {
-      if (machines.has_machine(candidate.recorder)) continue;
-      if (best == nullptr || rank(candidate) < rank(*best)) best = &candidate;
+      if (best != nullptr && rank(candidate) >= rank(*best)) continue;
+      if (!machines.has_machine(candidate.recorder)) best = &candidate;
     }
     if (best == nullptr)
       break;  // Two were counted whose names have turned out to be of one machine.

@@ -65,10 +65,12 @@ struct Candidate {
 
   protocol::RecorderInfo recorder;
   Standing standing = Standing::kNew;
+  bool has_other_duties = false;  // As in Options.
 };
 
 // The recorders that should be the keepers: one to a machine, as evenly over the zones as may be,
-// and with as few changes as that allows. `candidates` are all that may have a seat.
+// with no other duties if there is ample choice, and with as few changes as that allows.
+// `candidates` are all that may have a seat.
 std::vector<protocol::RecorderInfo> choose_keepers(std::span<const Candidate> candidates);
 
 }  // namespace tickrec::ledger

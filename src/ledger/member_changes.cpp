@@ -1,3 +1,4 @@
+#include <map>
 #include <set>
 
 #include "base/text.hpp"
@@ -11,10 +12,12 @@ namespace {
 constexpr uint64_t kAdmittedAfterRetiringMs = 24 * uint64_t{3'600'000};
 
 // One address has one recorder, so whoever was there before has lost its disk or has left.
-void displace_others(TypedTable& rows, const protocol::RecorderInfo& newcomer) {
+// `newcomers` are ids, by their addresses.
+void displace_others(TypedTable& rows, const std::map<std::string, Bytes>& newcomers) {
   for (auto& [key, member] : rows.under<MemberRow>(kMemberRows)) {
-    const protocol::RecorderInfo& other = member.recorder();
-    if (other.address() != newcomer.address() || other.id() == newcomer.id() || member.absent())
+    const auto newcomer = newcomers.find(member.recorder().address());
+    if (newcomer == newcomers.end() || newcomer->second == member.recorder().id() ||
+        member.absent())
       continue;
     member.set_absent(true);
     rows.put(key, member);
@@ -51,31 +54,48 @@ size_t machines_left_by(const TypedTable& rows, const SetDrain& drain) {
   return machines.size();
 }
 
-}  // namespace
-
-void apply(Judging& judging, const Join& join) {
+// All but displace_others(), which reads every row. False if it is refused.
+bool add_member(Judging& judging, const Join& join) {
   TypedTable& rows = judging.rows;
   const RecorderId id(join.recorder().id());
   MemberRow member = rows.get<MemberRow>(member_key(id)).value_or(MemberRow());
   if (member.joined() && member.recorder().address() != join.recorder().address()) {
-    return judging.refuse(Answer::AT_ANOTHER_ADDRESS, "recorder {} belongs at {}", id,
-                          printable(member.recorder().address()));
+    judging.refuse(Answer::AT_ANOTHER_ADDRESS, "recorder {} belongs at {}", id,
+                   printable(member.recorder().address()));
+    return false;
   }
   if (!member.joined() && !join.admitted() && !may_join(judging, join.recorder().address())) {
-    return judging.refuse(Answer::NOT_ADMITTED, "nobody has admitted {}",
-                          printable(join.recorder().address()));
+    judging.refuse(Answer::NOT_ADMITTED, "nobody has admitted {}",
+                   printable(join.recorder().address()));
+    return false;
   }
   if (!is_retired(member)) admit(judging, join.recorder().address());
-  TotalsRow totals = rows.totals();
-  const bool upgrading = join.has_old_records() && !totals.open();
   *member.mutable_recorder() = join.recorder();
   member.set_joined(true);
   member.set_absent(false);
   member.set_accounted_for(false);
-  member.set_awaited(upgrading);
+  member.set_awaited(join.has_old_records() && !rows.totals().open());
   rows.put(member_key(id), member);
-  displace_others(rows, join.recorder());
-  if (!upgrading) return;
+  return true;
+}
+
+}  // namespace
+
+void apply(Judging& judging, const Joins& joins) {
+  std::map<std::string, Bytes> newcomers;
+  for (const Join& join : joins.joins()) {
+    Judging alone = judging;
+    if (add_member(alone, join)) newcomers[join.recorder().address()] = join.recorder().id();
+  }
+  displace_others(judging.rows, newcomers);
+}
+
+void apply(Judging& judging, const Join& join) {
+  if (!add_member(judging, join)) return;
+  TypedTable& rows = judging.rows;
+  displace_others(rows, {{join.recorder().address(), join.recorder().id()}});
+  TotalsRow totals = rows.totals();
+  if (!join.has_old_records() || totals.open()) return;
   await_others(judging, join);
   totals.set_upgraded_unix_ms(judging.context.unix_ms);
   rows.put(kTotalsKey, totals);
@@ -90,7 +110,7 @@ void apply(Judging& judging, const Move& move) {
   member->mutable_recorder()->set_address(move.address());
   member->set_absent(false);
   judging.rows.put(member_key(id), *member);
-  displace_others(judging.rows, member->recorder());
+  displace_others(judging.rows, {{move.address(), id.bytes()}});
 }
 
 void apply(Judging& judging, const SetDrain& drain) {

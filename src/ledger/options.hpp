@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string>
+
 #include "os/loop.hpp"
 
 namespace tickrec::ledger {
@@ -16,6 +18,11 @@ struct Options {
   uint64_t page_bytes = 500'000;  // Of rows in one reply.
   // Of purges and withdrawals, as rows. Keepers have the table in memory (rule 19).
   uint64_t ends_kept = 1'000'000;
+  // Whether the recorder at this address is a seed, or shares a gateway's machine. The recorder
+  // sets it.
+  std::function<bool(const std::string&)> has_other_duties = [](const std::string&) {
+    return false;
+  };
 };
 
 }  // namespace tickrec::ledger

@@ -218,7 +218,11 @@ class Recorder::Service {
                             const std::vector<os::Address>& reported_to = reporters_->gateways();
                             return reported_to.empty() ? options_.gateways : reported_to;
                           },
-                          [this] { return keepers_note_->recalled(); }};
+                          [this] { return keepers_note_->recalled(); },
+                          [this] { return directory_->answering(); },
+                          [this] { return directory_->estimated_fleet_size(); },
+                          [this] { return directory_->is_seed(); },
+                          [this]() -> Delegates& { return directory_->delegates(); }};
     member_.emplace(data_host_, options_, gatekeeper_, identity_, info_, *store_,
                     std::move(others));
     co_await member_->open();
@@ -258,6 +262,7 @@ class Recorder::Service {
         protocol::kOperators);
     route_to_member<ledger::Canvass, ledger::Submit, ledger::Pull, ledger::Watch,
                     protocol::CatchUp>(kServers);
+    route_to_member<PassJoin>(kServers);
     route_to_directory<protocol::Place>(kAnyone);
     route_to_directory<protocol::Find, protocol::Survey>(kReaders);
     route_to_directory<protocol::Gossip, protocol::Announce, protocol::AskRegistrar,

@@ -19,6 +19,12 @@ constexpr os::Duration kBusyTick = std::chrono::milliseconds(100);
 // They bound the time for which one entry holds up the recorder's other work.
 constexpr size_t kMostInBatch = 500;
 constexpr uint64_t kMostBatchBytes = 100'000;
+// A round is a call to each keeper, so rounds back to back would fill a small machine. While
+// callers often meet, the leader leaves this long for each call, and they share rounds. A lone
+// caller gains nothing by waiting, and never does.
+constexpr os::Duration kTimeForCall = std::chrono::milliseconds(6);
+constexpr double kChanceMeetingsPerSecond = 4;
+constexpr os::Duration kCrowdMemory = std::chrono::milliseconds(500);
 
 std::vector<Bytes> given_up_by_first(const auto& pending) {
   if (pending.empty()) return {};
@@ -43,6 +49,7 @@ Leader::Leader(os::Host& host, const Options& options, unsigned copies, const Re
       voter_(voter),
       client_(client),
       canvasser_(host, self, replica, voter, client),
+      meetings_(kChanceMeetingsPerSecond, 2 * kChanceMeetingsPerSecond),
       work_(host.loop),
       finished_(host.loop),
       tasks_(host.loop) {}
@@ -132,6 +139,7 @@ os::Task<> Leader::stand() {
   next_tick_ = host_.loop.now();
   // New keepers have promised nothing.
   while (replica_.head().keepers().since() == keepers_since) {
+    co_await keep_pace();
     last_led_ = host_.loop.now();
     const uint64_t before = replica_.entry();
     const os::Time next_beat = host_.loop.now() + kHeartbeat;
@@ -143,6 +151,15 @@ os::Task<> Leader::stand() {
     if (replica_.entry() == before && queue_.empty() && !recruiter.better_seats())
       co_await work_.wait_until(std::min(next_beat, next_tick_));
   }
+}
+
+os::Task<> Leader::keep_pace() {
+  const os::Time now = host_.loop.now();
+  if (queue_.size() > 1 && meetings_.ready_at() > now) crowded_until_ = now + kCrowdMemory;
+  if (queue_.size() > 1 && meetings_.ready_at() <= now) meetings_.spend(now, 1);
+  if (now >= crowded_until_) co_return;
+  const int calls = replica_.head().keepers().seats_size() - 1;
+  co_await os::sleep_until(host_.loop, last_led_ + calls * kTimeForCall);
 }
 
 os::Task<bool> Leader::settle(const Batch& batch, Recruiter& recruiter) {
@@ -165,7 +182,7 @@ os::Task<bool> Leader::settle(const Batch& batch, Recruiter& recruiter) {
   }
   const bool is_chosen = co_await choose(entry, given_up_by_first(batch));
   if (is_chosen) last_made_ = entry.head().hash();
-  if (is_about_members(entry)) recruiter.review_soon();
+  if (is_about_members(entry)) recruiter.note_members_changed();
   co_return is_chosen;
 }
 
@@ -287,7 +304,9 @@ std::string Leader::why_too_few(const Submit& request) const {
   change.ParseFromString(request.change());
   // Those that a drain has left may all be on old disks, and have since had others join them.
   const bool is_harmless = request.has_change() ? change.has_set_drain() : !keepers.thinned();
-  if (change.has_join() || change.has_move() || (keepers.established() && is_harmless)) return {};
+  if (change.has_join() || change.has_joins() || change.has_move() ||
+      (keepers.established() && is_harmless))
+    return {};
   return fmt::format("the ledger needs recorders on {} machines, and has {}; start another",
                      fewest_keepers(copies_), keepers.seats_size());
 }

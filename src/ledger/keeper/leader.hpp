@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "ledger/keeper/recruiter.hpp"
+#include "os/allowance.hpp"
 #include "protocol/access.hpp"
 
 namespace tickrec::ledger {
@@ -35,6 +36,7 @@ class Leader {
   os::Task<> keep_standing();
   os::Time time_to_stand() const;
   os::Task<> stand();
+  os::Task<> keep_pace();
   os::Task<bool> settle(const Batch& batch, Recruiter& recruiter);
   Entry make_entry(const Batch& batch, const Recruiter& recruiter, bool ticks);
   void seat_keepers(Head& head, const Table& table, const Batch& batch,
@@ -67,6 +69,8 @@ class Leader {
   os::Time next_attempt_ = os::Time::min();
   std::string why_no_quorum_;
   std::deque<std::shared_ptr<Pending>> queue_;
+  os::Allowance meetings_;  // Of requests in the queue, that are not yet a crowd.
+  os::Time crowded_until_ = os::Time::min();
   os::Signal work_;
   os::Signal finished_;
   os::Scope tasks_;

@@ -16,6 +16,7 @@ using Standing = Candidate::Standing;
 constexpr os::Duration kReviewPeriod = 1s;
 // Beside the best, in case those are down, as a whole zone may be.
 constexpr size_t kOthersToTry = 16;
+constexpr size_t kFewMembers = 100;
 
 }  // namespace
 
@@ -35,6 +36,14 @@ Recruiter::Recruiter(os::Host& host, const Options& options, unsigned copies,
   tasks_.spawn(keep_reviewing());
 }
 
+// A review reads every member, so in a large fleet it waits for its time.
+void Recruiter::note_members_changed() {
+  have_members_changed_ = true;
+  if (members_.size() > kFewMembers) return;
+  is_review_due_ = true;
+  woken_.notify();
+}
+
 os::Task<> Recruiter::keep_reviewing() {
   while (!better_seats_) {
     is_review_due_ = false;
@@ -46,6 +55,7 @@ os::Task<> Recruiter::keep_reviewing() {
 os::Task<> Recruiter::review() {
   std::erase_if(unfit_until_,
                 [this](const auto& unfit) { return unfit.second < host_.loop.now(); });
+  if (std::exchange(have_members_changed_, false)) read_members();
   std::vector<Candidate> candidates = list_candidates();
   if (are_the_keepers(choose_keepers(candidates))) co_return;
   co_await keep_those_that_answer(candidates);
@@ -72,21 +82,29 @@ os::Task<> Recruiter::review() {
   ready_.notify();
 }
 
-std::vector<Candidate> Recruiter::list_candidates() const {
-  std::vector<Candidate> candidates;
+void Recruiter::read_members() {
+  members_.clear();
   for (const auto& [key, value] :
        Table(replica_.rows()).scan(kMemberRows, end_of(kMemberRows), SIZE_MAX)) {
     MemberRow member;
     if (!member.ParseFromString(value) || !member.joined() || !is_at_work(member)) continue;
-    const RecorderInfo& recorder = member.recorder();
+    members_.push_back({member.recorder(), Standing::kNew,
+                        options_.has_other_duties(member.recorder().address())});
+  }
+}
+
+std::vector<Candidate> Recruiter::list_candidates() const {
+  std::vector<Candidate> candidates;
+  for (const Candidate& member : members_) {
+    const RecorderInfo& recorder = member.recorder;
     if (is_seated(recorder)) {
       const os::Time heard = std::max(watched_since_, canvasser_.last_agreed(recorder.id()));
       const bool is_silent = heard + options_.keeper_patience < host_.loop.now();
-      candidates.push_back({recorder, is_silent || canvasser_.is_too_small(recorder)
-                                          ? Standing::kSeatedButUnfit
-                                          : Standing::kSeated});
+      const bool is_unfit = is_silent || canvasser_.is_too_small(recorder);
+      candidates.emplace_back(member).standing =
+          is_unfit ? Standing::kSeatedButUnfit : Standing::kSeated;
     } else if (!unfit_until_.contains(recorder.id())) {
-      candidates.push_back({recorder, Standing::kNew});
+      candidates.push_back(member);
     }
   }
   return candidates;
@@ -97,7 +115,7 @@ os::Task<> Recruiter::keep_those_that_answer(std::vector<Candidate>& candidates)
   const Seats best = choose_keepers(candidates);
   std::ranges::shuffle(candidates, host_.random);
   os::Group<Bytes, FindLedger::Reply> calls(host_.loop);
-  for (const auto& [recorder, standing] : candidates) {
+  for (const auto& [recorder, standing, has_other_duties] : candidates) {
     const bool is_best = std::ranges::count(best, recorder.id(), &RecorderInfo::id) > 0;
     if (standing == Standing::kNew && (is_best || calls.pending() < kOthersToTry))
       calls.add(recorder.id(),

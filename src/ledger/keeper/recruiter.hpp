@@ -19,14 +19,12 @@ class Recruiter {
   // They differ from the keepers', and a quorum of them has just been heard to have the ledger.
   const std::optional<Seats>& better_seats() const { return better_seats_; }
   // Call it when a member's row has changed.
-  void review_soon() {
-    is_review_due_ = true;
-    woken_.notify();
-  }
+  void note_members_changed();
 
  private:
   os::Task<> keep_reviewing();
   os::Task<> review();
+  void read_members();
   std::vector<Candidate> list_candidates() const;
   os::Task<> keep_those_that_answer(std::vector<Candidate>& candidates);
   os::Task<bool> recruit(protocol::RecorderInfo recorder);
@@ -42,6 +40,8 @@ class Recruiter {
   os::Signal& ready_;
   const os::Time watched_since_;
   std::map<Bytes, os::Time> unfit_until_;  // Those that could not take a copy.
+  std::vector<Candidate> members_;         // Those at work, as they were last read.
+  bool have_members_changed_ = true;
   std::optional<Seats> better_seats_;
   bool is_review_due_ = false;
   os::Signal woken_;

@@ -39,7 +39,6 @@ Directory::Directory(os::Host& host, Store& store, const protocol::RecorderInfo&
       store_(store),
       self_(self),
       copies_(options.copies),
-      seeds_(options.seeds),
       owner_(std::move(owner)),
       roster_(host.loop, self),
       registry_(host.loop),
@@ -170,8 +169,8 @@ os::Task<Findings> Directory::find_here(Subject subject) {
 }
 
 std::vector<os::Address> Directory::others() const {
-  if (roster_.size() == 1) return seeds_;
   std::vector<os::Address> others;
+  if (roster_.size() == 1 && !overlay_.contact().empty()) others.push_back(overlay_.contact());
   for (const auto& [distance, member] :
        roster_.ring() | std::views::drop(1) | std::views::take(2 * copies_ - 1))
     others.push_back(member.recorder().address());
@@ -182,6 +181,14 @@ std::vector<os::Address> Directory::staying() const {
   std::vector<os::Address> addresses;
   for (const auto& [distance, member] : roster_.ring() | std::views::drop(1)) {
     if (!member.draining()) addresses.push_back(member.recorder().address());
+  }
+  return addresses;
+}
+
+std::vector<os::Address> Directory::answering() {
+  std::vector<os::Address> addresses;
+  for (const auto& [distance, link] : overlay_.links()) {
+    if (link.streams && !link.silent) addresses.push_back(link.address);
   }
   return addresses;
 }

@@ -38,13 +38,17 @@ class Directory {
     return delegates_.answer(std::move(request));
   }
 
-  // A few that it has met, and those of its settings until it has met any.
+  // A few that it has met, or one seed until it has met any.
   std::vector<os::Address> others() const;
 
   // All the others in its roster that are not being drained, the next on the ring first.
   std::vector<os::Address> staying() const;
   // Those that it keeps connections to, but for silent ones that were drained.
   std::set<os::Address> linked();
+  // Those of them that answered their last call.
+  std::vector<os::Address> answering();
+  size_t estimated_fleet_size() const { return roster_.estimated_size(); }
+  bool is_seed() const { return overlay_.is_seed(); }
   bool links_all() const { return overlay_.is_small(); }
   // The next of those on the ring.
   std::optional<os::Address> follower();
@@ -83,7 +87,6 @@ class Directory {
   Store& store_;
   const protocol::RecorderInfo& self_;
   const unsigned copies_;
-  const std::vector<os::Address> seeds_;
   Owner owner_;
   std::map<SessionId, Stream> streams_;
   std::vector<uint64_t> recent_maps_;  // The latest to begin a stream is last.

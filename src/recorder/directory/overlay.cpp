@@ -15,20 +15,40 @@ constexpr os::Duration kCalmPeriod = 2s;
 // Until each new link has been called.
 constexpr os::Duration kQuickPeriod = 100ms;
 constexpr os::Duration kGossipTimeout = 1s;
+// Until one answers. A longer list is a larger fleet's, which may all be starting.
+constexpr os::Duration kFirstSeedPause = 250ms;
+constexpr size_t kFewSeeds = 8;
+constexpr os::Duration kLongestSeedPause = 8s;
 // Once there is a roster, seeds are called only in case they lead to another part of the cluster.
-constexpr unsigned kRoundsForSeed = 16;
+// All other recorders together then make about one such call in this time,
+constexpr os::Duration kFleetsSeedPeriod = 1s;
+// and none makes more than one in this.
+constexpr os::Duration kShortestSeedPeriod = 32s;
 
 }  // namespace
 
 Overlay::Overlay(os::Host& host, Roster& roster, std::vector<os::Address> seeds, size_t small_fleet)
     : host_(host),
       roster_(roster),
-      unmet_seeds_(std::move(seeds)),
+      unmet_seeds_(seeds.begin(), seeds.end()),
+      first_seed_pause_(kFirstSeedPause * std::max<size_t>(1, seeds.size() / kFewSeeds)),
       small_fleet_(small_fleet),
       boot_(host.random()),
       woken_(host.loop),
       tasks_(host.loop) {
+  // A seed starts with the next on the list. So all are led to the one that was up first, and the
+  // recorders that call different seeds form one ring.
+  auto first = std::ranges::find(unmet_seeds_, roster.self().recorder().address());
+  is_seed_ = first != unmet_seeds_.end();
+  if (is_seed_) {
+    first = unmet_seeds_.erase(first);
+  } else if (!unmet_seeds_.empty()) {
+    first = std::next(unmet_seeds_.begin(), host.random.below(unmet_seeds_.size()));
+  }
+  std::ranges::rotate(unmet_seeds_, first);
+  if (!unmet_seeds_.empty()) contact_ = unmet_seeds_.front();
   tasks_.spawn(keep_in_touch());
+  tasks_.spawn(keep_calling_seeds());
 }
 
 const std::map<Key, Overlay::Link>& Overlay::links() {
@@ -84,6 +104,7 @@ std::optional<os::Address> Overlay::next_hop(Key key, const std::set<os::Address
 }
 
 protocol::Gossip::Reply Overlay::answer(const protocol::Gossip& gossip) {
+  if (gossip.to_seed()) is_seed_ = true;
   const uint64_t changes = roster_.changes();
   roster_.merge(gossip.self());
   if (roster_.changes() != changes) wake();
@@ -122,16 +143,11 @@ os::Task<> Overlay::keep_in_touch() {
   Key cursor = host_.random();
   Key silent_cursor = 0;
   os::Time next_round = host_.loop.now();
-  for (unsigned round = 0;;) {
+  for (;;) {
     if (host_.loop.now() >= next_round) {
-      next_round = host_.loop.now() + (links().empty() ? kCalmPeriod / 8 : kCalmPeriod);
+      next_round = host_.loop.now() + kCalmPeriod;
       call_next(cursor, false);
       call_next(silent_cursor, true);
-      std::erase_if(unmet_seeds_, [&](const os::Address& seed) {
-        return roster_.ring().contains(roster_.distance_to(seed));
-      });
-      if (!unmet_seeds_.empty() && (round++ % kRoundsForSeed == 0 || links().empty()))
-        tasks_.spawn(gossip(unmet_seeds_[host_.random.below(unmet_seeds_.size())]));
     }
     if (meet_someone()) {
       co_await os::sleep(host_.loop, is_small() ? 0s : kQuickPeriod);
@@ -139,6 +155,42 @@ os::Task<> Overlay::keep_in_touch() {
       co_await woken_.wait_until(next_round);
     }
   }
+}
+
+os::Task<> Overlay::keep_calling_seeds() {
+  protocol::Backoff slow_seeds(2 * first_seed_pause_, kLongestSeedPause);
+  for (os::Time called = os::Time::min();;) {
+    // One that is on the roster is in this part of the cluster.
+    std::erase_if(unmet_seeds_, [&](const os::Address& seed) {
+      return roster_.ring().contains(roster_.distance_to(seed));
+    });
+    const bool is_alone = links().empty() || (is_seed_ && !has_met_seed_);
+    if (unmet_seeds_.empty() || (!is_alone && host_.loop.now() < called + time_between_seeds())) {
+      co_await os::sleep(host_.loop, kCalmPeriod);
+      continue;
+    }
+    called = host_.loop.now();
+    contact_ = unmet_seeds_.front();
+    std::ranges::rotate(unmet_seeds_, std::next(unmet_seeds_.begin()));
+    tasks_.spawn(call_seed(contact_));
+    co_await os::sleep(host_.loop, first_seed_pause_);
+    // A refusal costs a seed's machine little. Silence may mean that it has too many callers.
+    const bool is_slow = seeds_being_called_ > 0;
+    if (is_slow) co_await os::sleep_until(host_.loop, called + slow_seeds.next(host_.random));
+  }
+}
+
+os::Duration Overlay::time_between_seeds() const {
+  const bool is_heard =
+      std::ranges::any_of(links_, [](const auto& link) { return !link.second.silent; });
+  if (is_seed_ || !is_heard) return kShortestSeedPeriod;
+  return std::max<os::Duration>(kShortestSeedPeriod, kFleetsSeedPeriod * roster_.estimated_size());
+}
+
+os::Task<> Overlay::call_seed(os::Address seed) {
+  ++seeds_being_called_;
+  co_await gossip(std::move(seed), true);
+  --seeds_being_called_;
 }
 
 // The nearest follower comes first, since it leads to any that are nearer still. The one behind is
@@ -171,14 +223,18 @@ void Overlay::call_next(Key& cursor, bool silent) {
   }
 }
 
-os::Task<> Overlay::gossip(os::Address to) {
+os::Task<> Overlay::gossip(os::Address to, bool to_seed) {
   protocol::Gossip request;
+  request.set_to_seed(to_seed);
   *request.mutable_self() = roster_.self();
   request.set_whole(!placed_ || roster_.distance_to(to) <= roster_.known_distance());
   if (const Link* link = find(to)) request.set_roster_stamp(link->roster_stamp);
   auto reply = co_await os::attempt(protocol::call(host_, to, request, kGossipTimeout));
   if (reply) {
-    std::erase(unmet_seeds_, to);
+    // It may have called itself by another name.
+    const bool is_another = !reply->members().empty() &&
+                            reply->members(0).recorder().id() != roster_.self().recorder().id();
+    if (std::erase(unmet_seeds_, to) > 0 && is_another) has_met_seed_ = true;
     const uint64_t changes = roster_.changes();
     roster_.merge(reply->members());
     if (roster_.changes() != changes) wake();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
@@ -16,6 +17,9 @@ namespace tickrec::recorder {
 // The links are the next few on the ring, and the roster's landmarks. A thousand recorders have
 // about 22 each, and any key is about three hops away. Gossip keeps the links warm, finds the
 // silent ones, and brings the roster up to date.
+//
+// Seeds are for a first contact (rule 37). A recorder calls one at a time until one answers, and
+// after that ever more rarely as the fleet grows.
 class Overlay {
  public:
   // In a fleet no larger than `small_fleet`, all are linked. `seeds` lead to the first others.
@@ -34,6 +38,10 @@ class Overlay {
   // Since the start, it has made sure of who follows it on the ring.
   bool is_placed() const { return placed_; }
   bool is_silent(const os::Address& address);
+  // Its settings name it, or another's do, perhaps by another name.
+  bool is_seed() const { return is_seed_; }
+  // The seed that it has last called, or will call first. Empty if it has none.
+  const os::Address& contact() const { return contact_; }
   // After a call has failed. That may be the fault of a later hop, so the link is tested first.
   void doubt(const os::Address& address);
   // Of streams, as the links last said.
@@ -64,11 +72,19 @@ class Overlay {
   void call(Link& link);
   void call_next(Key& cursor, bool silent);
   bool meet_someone();
-  os::Task<> gossip(os::Address to);
+  os::Task<> keep_calling_seeds();
+  os::Duration time_between_seeds() const;
+  os::Task<> call_seed(os::Address seed);
+  os::Task<> gossip(os::Address to, bool to_seed = false);
 
   os::Host& host_;
   Roster& roster_;
-  std::vector<os::Address> unmet_seeds_;
+  std::deque<os::Address> unmet_seeds_;  // The next to be called is first.
+  const os::Duration first_seed_pause_;
+  os::Address contact_;
+  bool is_seed_ = false;
+  bool has_met_seed_ = false;
+  unsigned seeds_being_called_ = 0;
   const size_t small_fleet_;
   std::map<Key, Link> links_;
   uint64_t linked_at_change_ = 0;

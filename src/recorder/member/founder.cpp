@@ -20,6 +20,10 @@ constexpr os::Duration kTurn = 1s;
 constexpr os::Duration kPatience = 3s;
 // For a gateway to name others to a recorder that knows none.
 constexpr os::Duration kTimeAlone = 1s;
+// Every one of them must answer, and that may be a first contact with a busy machine.
+constexpr os::Duration kTimeForWitness = 3s;
+// More handshakes at once would overflow a small machine's queue.
+constexpr size_t kMostAskedAtOnce = 24;
 
 }  // namespace
 
@@ -41,34 +45,39 @@ Founder::Founder(os::Host& host, const protocol::RecorderInfo& self, unsigned co
 os::Task<> Founder::run() {
   for (protocol::Backoff backoff(kFirstPause, kLongestPause); !client_.keepers().established();) {
     co_await backoff.wait(host_);
-    if (standing_.is_fenced()) continue;
-    co_await client_.search();
-    const os::Outcome<> considered = co_await os::attempt(consider_founding());
+    std::optional<std::vector<os::Address>> founders = others_.founders();
+    if (standing_.is_fenced() || !founders || client_.keepers().established()) continue;
+    const os::Outcome<> considered = co_await os::attempt(consider_founding(std::move(*founders)));
     if (!considered) log::debug("could not found the ledger", "why", considered.error().what());
   }
 }
 
-os::Task<> Founder::consider_founding() {
+os::Task<> Founder::consider_founding(std::vector<os::Address> founders) {
   const ledger::Keepers known = client_.keepers();
   if (known.has_lineage()) {
     if (std::exchange(waited_for_, known.lineage()) != known.lineage())
       wanted_since_ = host_.loop.now();
-    const FindLedger question;
+    FindLedger question;
+    question.set_would_found(true);
     auto founder = co_await os::attempt(
         protocol::call(host_, client_.any_keeper(0), question, ledger::kAnswerTime));
     if (founder) client_.learn(founder->known());
     if (founder && !founder->known().leader().empty()) wanted_since_ = host_.loop.now();
     if (host_.loop.now() < wanted_since_ + kPatience) co_return;
   }
-  if (!is_its_turn(others_.recorders()) || host_.loop.now() < next_poll_) co_return;
+  if (!is_its_turn(founders) || host_.loop.now() < next_poll_) co_return;
   const Witnesses witnesses = co_await find_witnesses();
   const Poll poll = co_await ask_all(witnesses.recorders);
   // An upgrade of a large fleet takes hours, and all would be asking all meanwhile.
-  if (poll.must_wait) next_poll_ = host_.loop.now() + turn_among(others_.recorders());
+  if (poll.must_wait) next_poll_ = host_.loop.now() + turn_among(founders);
+  // The settings may know the seeds by other names.
+  const bool is_left_to_seeds = founders.size() < others_.recorders().size();
+  std::vector<os::Address> rivals(poll.addresses.begin(), poll.addresses.end());
+  if (is_left_to_seeds) rivals.assign(poll.witnesses.begin(), poll.witnesses.end());
   const os::Duration waited = host_.loop.now() - wanted_since_;
   if (poll.must_wait || ledger::is_newer(client_.keepers(), known) || known.established() ||
       std::cmp_less(poll.machines.size(), ledger::fewest_keepers(copies_)) ||
-      !is_its_turn({poll.addresses.begin(), poll.addresses.end()}) ||
+      !is_its_turn(rivals) ||
       (poll.silent > 0 && (waited < kPatience || poll.silent >= poll.addresses.size())) ||
       (!witnesses.are_all_named && waited < kPatience) ||
       (poll.addresses.size() == 1 && waited < kTimeAlone))
@@ -103,36 +112,58 @@ os::Task<Founder::Witnesses> Founder::find_witnesses() {
   co_return witnesses;
 }
 
+os::Task<> Founder::tell_all() { co_await ask_all({}); }
+
+// While one witness is silent, the others' word is of no use.
 os::Task<Founder::Poll> Founder::ask_all(std::set<os::Address> witnesses) {
-  FindLedger question;
-  *question.mutable_known() = keeper_.whereabouts();
-  os::Group<os::Address, FindLedger::Reply> calls(host_.loop);
-  std::set<os::Address> asked = witnesses;
-  for (os::Address& other : others_.recorders()) asked.insert(std::move(other));
-  for (const os::Address& other : asked)
-    calls.add(other, protocol::call(host_, other, question, ledger::kAnswerTime));
   Poll poll;
   poll.machines.insert(self_.machine());
   poll.addresses.insert(self_.address());
-  while (auto finished = co_await calls.next()) {
-    os::Outcome<FindLedger::Reply>& reply = finished->outcome;
-    if (!reply) {
-      ++poll.silent;
-      const bool is_witness = witnesses.contains(finished->key);
-      if (is_witness || reply.error().cause() == Cause::kInvalid) poll.must_wait = true;
-      if (is_witness && host_.loop.now() > wanted_since_ + kPatience &&
-          warned_of_.insert(finished->key).second)
-        log::warning("no ledger is founded while this recorder is silent", "address",
-                     finished->key);
-      continue;
-    }
-    client_.learn(reply->known());
-    if (reply->has_fenced() && reply->whole()) poll.must_wait = true;
-    if (reply->has_fenced()) continue;
-    poll.machines.insert(reply->known().recorder().machine());
-    poll.addresses.insert(reply->known().recorder().address());
-  }
+  poll.asked.insert(self_.address());
+  std::erase_if(silent_witnesses_, [&](const auto& silent) { return !witnesses.contains(silent); });
+  co_await ask(std::exchange(silent_witnesses_, {}), witnesses, poll);
+  if (poll.must_wait) co_return poll;
+  std::set<os::Address> all = witnesses;
+  for (os::Address& other : others_.recorders()) all.insert(std::move(other));
+  co_await ask(std::move(all), witnesses, poll);
   co_return poll;
+}
+
+os::Task<> Founder::ask(std::set<os::Address> recorders, const std::set<os::Address>& witnesses,
+                        Poll& poll) {
+  FindLedger question;
+  *question.mutable_known() = keeper_.whereabouts();
+  question.set_would_found(true);
+  os::Group<os::Address, FindLedger::Reply> calls(host_.loop);
+  for (auto next = recorders.begin();;) {
+    for (; next != recorders.end() && calls.pending() < kMostAskedAtOnce; ++next) {
+      const os::Duration time = witnesses.contains(*next) ? kTimeForWitness : ledger::kAnswerTime;
+      if (poll.asked.insert(*next).second)
+        calls.add(*next, protocol::call(host_, *next, question, time));
+    }
+    auto finished = co_await calls.next();
+    if (!finished) co_return;
+    note_answer(finished->key, witnesses.contains(finished->key), finished->outcome, poll);
+  }
+}
+
+void Founder::note_answer(const os::Address& from, bool is_witness,
+                          os::Outcome<FindLedger::Reply>& reply, Poll& poll) {
+  if (!reply) {
+    ++poll.silent;
+    if (is_witness || reply.error().cause() == Cause::kInvalid) poll.must_wait = true;
+    if (!is_witness) return;
+    silent_witnesses_.insert(from);
+    if (host_.loop.now() > wanted_since_ + kPatience && warned_of_.insert(from).second)
+      log::warning("no ledger is founded while this recorder is silent", "address", from);
+    return;
+  }
+  client_.learn(reply->known());
+  if (reply->has_fenced() && reply->whole()) poll.must_wait = true;
+  if (reply->has_fenced()) return;
+  poll.machines.insert(reply->known().recorder().machine());
+  poll.addresses.insert(reply->known().recorder().address());
+  if (is_witness) poll.witnesses.insert(reply->known().recorder().address());
 }
 
 os::Duration Founder::turn_among(const std::vector<os::Address>& recorders) const {

@@ -5,15 +5,20 @@
 
 namespace tickrec::recorder {
 
-// Looks for the ledger among the recorders that this one knows, and founds it if they all run this
-// program and have none. Empty disks may have replaced a ledger's keepers, so it never does without
-// the word of its witnesses, and of the recorders that its gateways name. Two ledgers that are
-// founded apart become one when they meet.
+// Founds a ledger if the recorders that this one knows all run this program and have none. Empty
+// disks may have replaced a ledger's keepers, so it never does without the word of its witnesses,
+// and of the recorders that its gateways name. Two ledgers that are founded apart become one when
+// they meet.
+//
+// All recorders have the same witnesses, so in a large fleet only the seeds ask them (rule 37).
+// That costs no safety, and no ledger could be founded without the seeds anyway.
 class Founder {
  public:
   using Addresses = std::function<std::vector<os::Address>()>;
   struct Others {
     Addresses recorders;  // All that it knows of, with the seeds.
+    // Those of them that take turns to found it. Nothing, if this one leaves it to others.
+    std::function<std::optional<std::vector<os::Address>>()> founders;
     Addresses witnesses;  // Its seeds, and the keepers that it knew before it lost its disk.
     Addresses gateways;
   };
@@ -23,12 +28,14 @@ class Founder {
           const Standing& standing, ledger::Client& client, ledger::Keeper& keeper, Others others);
 
   // Of a ledger that has just been founded or rebuilt here.
-  os::Task<> tell_all() { co_await ask_all({}); }
+  os::Task<> tell_all();
 
  private:
   struct Poll {
     std::set<std::string> machines;  // These two are of those that answered, and this recorder.
     std::set<os::Address> addresses;
+    std::set<os::Address> witnesses;  // Those of `addresses`.
+    std::set<os::Address> asked;
     size_t silent = 0;
     // One runs an older program, or has a ledger and is fenced, or is a silent witness.
     bool must_wait = false;
@@ -39,9 +46,13 @@ class Founder {
   };
 
   os::Task<> run();
-  os::Task<> consider_founding();
+  os::Task<> consider_founding(std::vector<os::Address> founders);
   os::Task<Witnesses> find_witnesses();
   os::Task<Poll> ask_all(std::set<os::Address> witnesses);
+  os::Task<> ask(std::set<os::Address> recorders, const std::set<os::Address>& witnesses,
+                 Poll& poll);
+  void note_answer(const os::Address& from, bool is_witness,
+                   os::Outcome<ledger::FindLedger::Reply>& reply, Poll& poll);
   os::Duration turn_among(const std::vector<os::Address>& recorders) const;
   bool is_its_turn(const std::vector<os::Address>& among) const;
 
@@ -54,7 +65,8 @@ class Founder {
   Others others_;
   os::Time wanted_since_;
   os::Time next_poll_ = os::Time::min();
-  ledger::Lineage waited_for_;  // One that is not yet established.
+  ledger::Lineage waited_for_;              // One that is not yet established.
+  std::set<os::Address> silent_witnesses_;  // When they were last asked.
   std::set<os::Address> warned_of_;
   os::Scope tasks_;
 };

@@ -22,8 +22,15 @@ constexpr os::Duration kOpenPatience = 100ms;
 // How often it asks others where the ledger is: while it hears no leader, and while it does.
 constexpr os::Duration kSearchPeriod = 2s;
 constexpr os::Duration kCalmSearchPeriod = 30s;
+constexpr os::Duration kFirstSearchPause = 20ms;
+// All the recorders of a fleet together ask the keepers whether they have gone back only this
+// often.
+constexpr os::Duration kFleetsRollbackPeriod = 30ms;
+constexpr size_t kFewRecorders = 16;
 constexpr int kMostFarAsked = 8;
 constexpr int64_t kCalendarNoteGapMs = 60'000;
+
+std::string_view host_of(std::string_view address) { return address.substr(0, address.rfind(':')); }
 
 bool names(const google::protobuf::RepeatedPtrField<RecorderInfo>& list, const RecorderInfo& one) {
   return std::ranges::any_of(list, [&](const RecorderInfo& other) {
@@ -42,8 +49,8 @@ Member::Member(os::Host& host, const RecorderOptions& options, protocol::Gatekee
       store_(store),
       others_(std::move(others)),
       standing_(host, store, identity, self),
-      client_(host, [this] { return with_seeds(others_.near()); }),
-      keeper_(host, options.ledger, options.copies, self, options.data, space_, client_),
+      client_(host, std::bind_front(&Member::to_search, this)),
+      keeper_(host, ledger_options_, options.copies, self, options.data, space_, client_),
       row_changed_(host.loop),
       admission_(host.loop, self, standing_, client_,
                  [this] {
@@ -79,6 +86,7 @@ void Member::start() {
   watch_.emplace(host_, store_, self_, standing_, client_,
                  LedgerWatch::Owner{std::bind_front(&Member::take_cluster_row, this),
                                     std::bind_front(&Member::note_clock, this)});
+  joiner_.emplace(host_, self_, client_, others_.delegates());
   purger_.emplace(host_.loop, store_, client_, *watch_);
   if (standing_.is_fenced()) log::warning("the recorder is fenced", "why", standing_.why_fenced());
   tasks_.spawn(open_keeper());
@@ -128,7 +136,8 @@ os::Task<> Member::open_keeper() {
   };
   founder_.emplace(
       host_, self_, options_.copies, standing_, client_, keeper_,
-      Founder::Others{[this] { return with_seeds(others_.all()); }, witnesses, others_.gateways});
+      Founder::Others{[this] { return with_seeds(others_.all()); },
+                      std::bind_front(&Member::founders, this), witnesses, others_.gateways});
   if (!standing_.is_fenced()) keeper_.start();
   keeper_opened_.notify();
 }
@@ -144,6 +153,44 @@ std::vector<os::Address> Member::with_seeds(std::vector<os::Address> addresses) 
     if (std::ranges::count(addresses, seed) == 0) addresses.push_back(std::move(seed));
   }
   return addresses;
+}
+
+// One that has met nobody may be one of thousands.
+bool Member::knows_only_a_few() const {
+  const std::vector<os::Address> met = others_.all();
+  return !met.empty() && with_seeds(met).size() <= kFewRecorders;
+}
+
+// A folder from before there were ledgers needs no seeds, which may all be dead.
+std::optional<std::vector<os::Address>> Member::founders() const {
+  std::vector<os::Address> seeds = store_.neighbours.seeds();
+  if (seeds.empty() || standing_.stored().has_old_records() || knows_only_a_few())
+    return with_seeds(others_.all());
+  return others_.is_seed() ? std::optional(std::move(seeds)) : std::nullopt;
+}
+
+// In a large fleet it asks one link at a time. News of a ledger then reaches twice as many each
+// second, and they do not all come to its keepers at once.
+std::vector<os::Address> Member::to_search() const {
+  if (knows_only_a_few()) return with_seeds(others_.near());
+  std::vector<os::Address> addresses = others_.answering();
+  const bool has_been_member = client_.keepers().established();
+  if (addresses.empty()) addresses = has_been_member ? with_seeds(others_.all()) : others_.near();
+  std::erase_if(addresses, is_disowned);
+  if (has_been_member || addresses.empty()) return addresses;
+  return {addresses[host_.random.below(addresses.size())]};
+}
+
+ledger::Options Member::ledger_options() const {
+  ledger::Options options = options_.ledger;
+  options.has_other_duties = [this](const os::Address& address) {
+    const auto is_beside = [&](const os::Address& gateway) {
+      return host_of(gateway) == host_of(address);
+    };
+    return std::ranges::count(options_.seeds, address) > 0 ||
+           std::ranges::any_of(options_.gateways, is_beside);
+  };
+  return options;
 }
 
 // Its own copy of the ledger, if it has one, is as old as the rest of its disk.
@@ -244,17 +291,26 @@ void Member::note_clock(const protocol::LedgerClock& clock) {
 }
 
 os::Task<> Member::keep_looking() {
+  protocol::Backoff backoff(kFirstSearchPause, kSearchPeriod / 2);
+  os::Time next_check = os::Time::min();
   for (os::Time searched = host_.loop.now();;) {
     note_keepers();
-    co_await client_.moved().wait_for(kSearchPeriod / 2);
+    const bool is_eager = !client_.keepers().established() && knows_only_a_few();
+    const os::Duration pause =
+        is_eager || others_.answering().empty() ? backoff.next(host_.random) : kSearchPeriod / 2;
+    co_await client_.moved().wait_for(pause);
     note_keepers();
     const os::Time now = host_.loop.now();
     const bool is_calm = now < leader_heard_ + kSearchPeriod;
+    const bool is_in_doubt = !is_calm || standing_.stored().entry() > watch_->entry();
+    if (!is_in_doubt || next_check == os::Time::min())
+      next_check = now + host_.random.up_to(2 * kFleetsRollbackPeriod * others_.fleet_size());
     if (standing_.is_fenced() || (is_calm && now < searched + kCalmSearchPeriod)) continue;
     searched = now;
     co_await client_.search();
-    if (!is_calm || standing_.stored().entry() > watch_->entry())
-      co_await os::attempt(check_for_rollback());
+    if (!is_in_doubt || now < next_check) continue;
+    next_check = os::Time::min();
+    co_await os::attempt(check_for_rollback());
   }
 }
 
@@ -296,18 +352,19 @@ os::Task<> Member::join() {
     ledger::Change change;
     change.mutable_move()->set_recorder(self_.id());
     change.mutable_move()->set_address(self_.address());
-    co_await propose(std::move(change));
+    const ledger::Client::Changed changed = co_await client_.change(change.SerializeAsString());
+    co_await await_row(changed.entry);
   }
   if (!standing_.is_fenced() &&
       (!stored.row().joined() || stored.row().absent() || stored.row().accounted_for() ||
        stored.row().recorder().SerializeAsString() != self_.SerializeAsString())) {
-    ledger::Change change;
-    ledger::Join& join = *change.mutable_join();
+    ledger::Join join;
     *join.mutable_recorder() = self_;
     join.set_admitted(admission_.is_given() && client_.keepers().in_use());
     join.set_has_old_records(stored.has_old_records());
     if (stored.has_old_records()) *join.mutable_others() = store_.neighbours.all_but(self_);
-    co_await propose(std::move(change));
+    const uint64_t entry = co_await joiner_->submit(std::move(join));
+    co_await await_row(entry);
   }
   if (standing_.is_fenced() ||
       !(stored.has_old_records() || stored.owes_records() || stored.row().awaited()))
@@ -324,9 +381,8 @@ os::Task<> Member::join() {
 }
 
 // A refusal shows in the recorder's own row.
-os::Task<> Member::propose(ledger::Change change) {
-  const auto changed = co_await client_.change(change.SerializeAsString());
-  co_await watch_->catch_up(changed.entry, host_.loop.now() + ledger::Client::kTimeout);
+os::Task<> Member::await_row(uint64_t entry) {
+  return watch_->catch_up(entry, host_.loop.now() + ledger::Client::kTimeout);
 }
 
 // A gateway would call the old addresses, where the cluster that this is a copy of may still run.
@@ -362,6 +418,10 @@ os::Task<ledger::FindLedger::Reply> Member::answer(Caller caller, ledger::FindLe
     reply.set_was_at(standing_.stored().home());
   }
   if (!is_server) co_await require_keeper();
+  // A fleet would swamp a founder before it had recruited. It tells the few that it needs.
+  if (const ledger::Keepers& known = client_.keepers();
+      is_server && !known.established() && !request.would_found() && !knows_only_a_few())
+    reply.mutable_known()->clear_keepers();
   reply.set_whole(keeper_.storage().is_whole());
   if (is_server) co_return reply;
   if (!keeper_.storage().rows().cells().empty()) *reply.mutable_head() = keeper_.newest_head();
@@ -381,6 +441,11 @@ os::Task<ledger::Submit::Reply> Member::answer(Caller caller, ledger::Submit req
   co_await require_keeper();
   require_unfenced();
   co_return co_await keeper_.answer(std::move(caller), std::move(request));
+}
+
+os::Task<PassJoin::Reply> Member::answer(Caller, PassJoin request) {
+  require_unfenced();
+  return joiner_->answer(std::move(request));
 }
 
 // A fenced recorder serves its copy too, so that a backup shows its edits.

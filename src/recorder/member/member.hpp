@@ -5,6 +5,7 @@
 #include "recorder/member/admission.hpp"
 #include "recorder/member/bin_purger.hpp"
 #include "recorder/member/founder.hpp"
+#include "recorder/member/joiner.hpp"
 #include "recorder/member/ledger_space.hpp"
 #include "recorder/member/revocations.hpp"
 #include "recorder/store/options.hpp"
@@ -21,7 +22,11 @@ class Member {
     Addresses near;  // A few, to which it has connections.
     Addresses all;   // That it knows of, and that are not being drained.
     Addresses gateways;
-    Addresses former_keepers;  // If its data folder has been emptied.
+    Addresses former_keepers;            // If its data folder has been emptied.
+    Addresses answering;                 // Those of its links that do.
+    std::function<size_t()> fleet_size;  // Roughly.
+    std::function<bool()> is_seed;
+    std::function<Delegates&()> delegates;
   };
 
   // `store` must be open. All of these must outlive it. It may give `self` another id at any time.
@@ -60,10 +65,15 @@ class Member {
                                                protocol::ReadLedger request);
   os::Task<protocol::GetStanding::Reply> answer(protocol::Caller, protocol::GetStanding request);
   os::Task<protocol::CatchUp::Reply> answer(protocol::Caller caller, protocol::CatchUp request);
+  os::Task<PassJoin::Reply> answer(protocol::Caller, PassJoin request);
   void note_gateway() { has_heard_gateway_ = true; }
 
  private:
   std::vector<os::Address> with_seeds(std::vector<os::Address> addresses) const;
+  bool knows_only_a_few() const;
+  std::optional<std::vector<os::Address>> founders() const;
+  std::vector<os::Address> to_search() const;
+  ledger::Options ledger_options() const;
   void take_cluster_row(const protocol::LedgerRow& row, uint64_t entry);
   void take_own_row(std::optional<BytesView> value, uint64_t entry);
   void note_keepers();
@@ -76,7 +86,7 @@ class Member {
   os::Task<> keep_joined();
   os::Task<> end_set_up();
   os::Task<> join();
-  os::Task<> propose(ledger::Change change);
+  os::Task<> await_row(uint64_t entry);
   bool has_unrecorded_moves() const;
   void require_unfenced() const;
 
@@ -88,6 +98,7 @@ class Member {
   Others others_;
   Standing standing_;
   LedgerSpace space_{store_};
+  const ledger::Options ledger_options_ = ledger_options();
   ledger::Client client_;
   ledger::Keeper keeper_;
   os::Time started_;
@@ -105,6 +116,7 @@ class Member {
   std::optional<Revocations> revocations_;
   std::optional<LedgerWatch> watch_;
   std::optional<BinPurger> purger_;
+  std::optional<Joiner> joiner_;
   std::optional<Founder> founder_;  // Once the keeper is open.
   os::Scope tasks_;
 };
