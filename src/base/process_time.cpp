@@ -3,11 +3,23 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <ctime>
 #include <filesystem>
 #include <fstream>
 #include <sstream>
 
 namespace tickrec {
+namespace {
+
+double exact_own_seconds(pid_t pid) {
+  clockid_t clock{};
+  timespec used{};
+  if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &used) != 0) return 0;
+  return static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) / 1e9;
+}
+
+}  // namespace
 
 std::vector<pid_t> children_of(pid_t pid) {
   std::vector<pid_t> children;
@@ -29,8 +41,10 @@ double cpu_seconds_with_descendants(pid_t pid) {
   for (int field = 0; field < kFieldsFromNameToTimes; ++field) fields >> line;
   double seconds = 0;
   double ticks = 0;
-  for (int field = 0; field < kTimes && fields >> ticks; ++field)
+  for (int field = 0; field < kTimes && fields >> ticks; ++field) {
     seconds += ticks / static_cast<double>(sysconf(_SC_CLK_TCK));
+    if (field == 1) seconds = std::max(seconds, exact_own_seconds(pid));
+  }
   for (const pid_t child : children_of(pid)) seconds += cpu_seconds_with_descendants(child);
   return seconds;
 }

@@ -9,7 +9,7 @@ namespace tickrec {
 
 std::vector<pid_t> children_of(pid_t pid);
 
-// With those that have ended and been waited for. It is in whole ticks of the kernel's clock.
+// With those that have ended and been waited for, whose time is in whole ticks of the clock.
 double cpu_seconds_with_descendants(pid_t pid);
 
 }  // namespace tickrec

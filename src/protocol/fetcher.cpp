@@ -6,6 +6,8 @@
 #include <set>
 
 #include "base/log.hpp"
+#include "os/budget.hpp"
+#include "os/detector.hpp"
 #include "os/scope.hpp"
 #include "protocol/recorder.pb.h"
 #include "protocol/rpc.hpp"
@@ -30,7 +32,8 @@ constexpr unsigned kFailuresPerHolder = 3;
 constexpr os::Duration kTimeout = 15s;
 constexpr os::Duration kTimeForOptional = 1s;
 constexpr os::Duration kPauseAfterFailure = 100ms;
-// A request is overdue at three times the slowest reply so far, within these two bounds.
+// On an idle network: before a holder that has yet to reply is asked for what another owes, and
+// before any is asked again.
 constexpr os::Duration kAskAnotherAfter = 50ms;
 constexpr os::Duration kAskAgainAfter = 10ms;
 // Each late object that arrives renews the patience for the rest, to at least this.
@@ -88,7 +91,7 @@ class Transfer {
       if (finished) settle(finished->key, finished->outcome, take);
     }
     for (const Holder& holder : holders_) {
-      if (holder.requests > 0 && !holder.has_replied) laggards_.insert(holder.address);
+      if (holder.requests > 0 && !holder.last_reply_took) laggards_.insert(holder.address);
     }
     std::vector<ObjectId> missing;
     for (const auto& [place, item] : remaining_) missing.push_back(item.wanted.id);
@@ -109,7 +112,7 @@ class Transfer {
     unsigned requests_ever = 0;
     unsigned failures = 0;  // In a row.
     os::Time rests_until;
-    bool has_replied = false;
+    std::optional<os::Duration> last_reply_took;
   };
   struct Item {
     Wanted wanted;
@@ -145,11 +148,16 @@ class Transfer {
     });
   }
 
-  // Sooner, once replies have shown how quick this network is.
-  os::Duration ask_another_after() const {
+  // After how long this holder would have done far better than one that still owes a reply. If all
+  // are slow, or this process is, that is long too, so overload adds no requests (rule 39).
+  os::Duration overdue_for(const Holder& holder) const {
     if (round_trip_ > kFar) return kAskAnotherAfter + kRoundsOfSlowStart * round_trip_;
-    if (slowest_reply_ == 0s) return kAskAnotherAfter;
-    return std::clamp<os::Duration>(3 * slowest_reply_, kAskAgainAfter, kAskAnotherAfter);
+    if (!holder.last_reply_took) return host_.detector.patience(holder.address, kAskAnotherAfter);
+    return host_.detector.slow_after(holder.address, kAskAgainAfter, *holder.last_reply_took);
+  }
+
+  bool is_silent(size_t holder) const {
+    return host_.detector.health(holders_[holder].address) == os::Health::kSilent;
   }
 
   // The longer nothing comes, the likelier it is that the holders are overloaded.
@@ -157,22 +165,26 @@ class Transfer {
     return std::clamp<os::Duration>((now - last_object_) / 4, kAskAgainAfter, kAskAnotherAfter);
   }
 
-  bool should_ask(size_t holder, const Item& item, os::Time now) const {
+  bool should_ask(size_t holder, const Item& item, os::Time now, os::Duration overdue) const {
     if (!may_have(holder, item)) return false;
-    if (item.is_left_to_one && item.wanted.holder != holders_[holder].address &&
-        now < last_object_ + ask_another_after())
-      return false;
     const auto lacked = item.lacked_at.find(holder);
+    if (item.is_left_to_one && item.wanted.holder != holders_[holder].address &&
+        (now < last_object_ + overdue || lacked != item.lacked_at.end()))
+      return false;
     if (lacked != item.lacked_at.end() && now < lacked->second + ask_again_after(now)) return false;
     return item.asking.empty() ||
-           (holders_[holder].requests == 0 && now >= item.asked_at + ask_another_after());
+           (holders_[holder].requests == 0 && now >= item.asked_at + overdue);
   }
 
   void ask(size_t index) {
     Holder& holder = holders_[index];
     const os::Time now = host_.loop.now();
     if (holder.requests == requests_per_holder_ || now < holder.rests_until) return;
-    if (laggards_.contains(holder.address) && now < last_object_ + kAskAnotherAfter) return;
+    if ((laggards_.contains(holder.address) || is_silent(index)) &&
+        now < last_object_ + kAskAnotherAfter)
+      return;
+    const os::Duration overdue = overdue_for(holder);
+    std::optional<bool> may_hedge;
     // The size of a request may be what made it fail.
     const uint64_t room = holder.failures == 0 ? request_bytes_ : 1;
     Request request{index, now};
@@ -181,7 +193,11 @@ class Transfer {
     uint64_t bytes = 0;
     for (auto& [place, item] : remaining_) {
       if (bytes >= room || request.places.size() == kRequestObjects) break;
-      if (!should_ask(index, item, now)) continue;
+      if (!should_ask(index, item, now, overdue)) continue;
+      if (!std::ranges::all_of(item.asking, std::bind_front(&Transfer::is_silent, this))) {
+        if (!may_hedge) may_hedge = host_.budget.take_hedge();
+        if (!*may_hedge) continue;
+      }
       item.asking.insert(index);
       item.asked_at = now;
       request.places.push_back(place);
@@ -195,9 +211,8 @@ class Transfer {
   }
 
   void note_reply(Holder& holder, const Request& request) {
-    holder.has_replied = true;
+    holder.last_reply_took = host_.loop.now() - request.sent_at;
     laggards_.erase(holder.address);
-    slowest_reply_ = std::max(slowest_reply_, host_.loop.now() - request.sent_at);
   }
 
   void settle(const Request& request, os::Outcome<Fetch::Reply>& reply, const Fetcher::Take& take) {
@@ -236,7 +251,6 @@ class Transfer {
   os::Duration deference_;
   std::set<os::Address>& laggards_;
   os::Time last_object_;  // Arrived, or else the transfer began.
-  os::Duration slowest_reply_{};
   os::Duration renewal_;
   os::Time patient_until_;
   os::Duration round_trip_;

@@ -1,6 +1,7 @@
 #include "schedule/expected_finish.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace tickrec::schedule {
 namespace {
@@ -12,6 +13,8 @@ constexpr double kLeastCores = 0.05;
 // Workers whose usual jobs would end this close together count as equally quick.
 constexpr os::Duration kAlike = kUsualWork / 4;
 
+}  // namespace
+
 double cores_of(const WorkerLoad& worker) {
   const double slots = std::max(worker.slots(), 1U);
   if (!worker.has_spare_cores()) return slots;
@@ -19,7 +22,13 @@ double cores_of(const WorkerLoad& worker) {
                                             : kLeastCores;
 }
 
-}  // namespace
+bool has_a_free_core(const WorkerLoad& worker) {
+  return worker.jobs_ahead() < std::max(std::round(cores_of(worker)), 1.0);
+}
+
+double share_of_a_new_job(const WorkerLoad& worker) {
+  return std::min(cores_of(worker) / (worker.jobs_ahead() + 1.0), 1.0);
+}
 
 os::Duration expected_finish(const WorkerLoad& worker, os::Duration work) {
   os::Duration ahead =

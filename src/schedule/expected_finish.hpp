@@ -13,6 +13,12 @@ using protocol::WorkerLoad;
 // The processor time of a job whose caller gives none: the reference room's usual window.
 constexpr os::Duration kUsualWork = std::chrono::seconds(2);
 
+// What other programs leave it, of the cores that its slots can use.
+double cores_of(const WorkerLoad& worker);
+// Whether one more job would start at once, and take no core from another that is as urgent.
+bool has_a_free_core(const WorkerLoad& worker);
+// Of one core, if it started at once.
+double share_of_a_new_job(const WorkerLoad& worker);
 // From now, for a job of so much processor time.
 os::Duration expected_finish(const WorkerLoad& worker, os::Duration work);
 // That, and the time by which it would hold up the jobs that are running there.

@@ -1,32 +1,92 @@
 #include "schedule/queue.hpp"
 
 #include <algorithm>
+#include <map>
 
 namespace tickrec::schedule {
 
-os::Task<> Queue::pass(os::Task<> job, Urgency urgency, os::Duration work) {
-  const auto waits_too = [&](const Entry& other) {
-    return other.urgency == urgency && !other.started;
-  };
-  if (std::cmp_greater_equal(std::ranges::count_if(entries_, waits_too), kMostWaiting))
+Queue::Place::Place(Queue& queue, Terms terms) : queue_(queue) {
+  size_t waiting = 0;
+  size_t own = 0;
+  uint64_t token_served = 0;
+  for (const Entry& other : queue.entries_) {
+    if (other.terms.urgency != terms.urgency) continue;
+    const bool is_own = other.terms.token == terms.token;
+    if (is_own) token_served = other.token_served;
+    waiting += other.started ? 0 : 1;
+    own += is_own && !other.started ? 1 : 0;
+  }
+  if (own >= kMostWaiting || waiting >= kMostWaitingInAll)
     fail(Cause::kUnavailable, "this worker is busy; try again soon");
-  const auto place = entries_.insert(
-      std::ranges::upper_bound(entries_, urgency, {}, &Entry::urgency), {urgency, work});
-  const auto leave = [place](Queue* queue) {
-    queue->entries_.erase(place);
-    queue->changed_.notify();
+  const os::Time since = queue.loop_.now() - terms.age;
+  entry_ = queue.entries_.insert(queue.entries_.end(),
+                                 {std::move(terms), since, std::nullopt, token_served});
+  queue.arrange();
+}
+
+Queue::Place::~Place() {
+  queue_.entries_.erase(entry_);
+  queue_.arrange();
+}
+
+os::Task<> Queue::Place::await_turn() {
+  // One that is running may become long meanwhile.
+  while (must_wait()) co_await queue_.changed_.wait_for(std::chrono::seconds(1));
+  entry_->started = queue_.loop_.now();
+  ++queue_.starts_;
+  for (Entry& other : queue_.entries_) {
+    if (other.terms.token == entry_->terms.token) other.token_served = queue_.starts_;
+  }
+  queue_.arrange();
+}
+
+bool Queue::Place::must_wait() const { return !entry_->started && !queue_.may_start(*entry_); }
+
+void Queue::Place::set_work(os::Duration work) { entry_->terms.work = work; }
+
+WorkerLoad Queue::Place::rivals(double spare_cores) const {
+  bool is_ahead = true;
+  const auto is_a_rival = [&](const Entry& other) {
+    is_ahead = is_ahead && &other != &*entry_;
+    return is_ahead ||
+           (other.started && &other != &*entry_ && other.terms.urgency == entry_->terms.urgency);
   };
-  const std::shared_ptr<Queue> at_exit(this, leave);
-  while (!may_start(*place)) co_await changed_.wait();
-  place->started = loop_.now();
+  return queue_.load_of(is_a_rival, spare_cores);
+}
+
+os::Task<> Queue::pass(os::Task<> job, Urgency urgency, os::Duration work) {
+  Place place(*this, {.urgency = urgency, .work = work});
+  co_await place.await_turn();
   co_await job;
+}
+
+void Queue::arrange() {
+  entries_.sort([](const Entry& one, const Entry& other) { return one.since < other.since; });
+  std::map<std::pair<Urgency, std::string_view>, size_t> waiting;
+  for (Entry& entry : entries_)
+    entry.round = entry.started ? 0 : ++waiting[{entry.terms.urgency, entry.terms.token}];
+  entries_.sort([](const Entry& one, const Entry& other) {
+    return std::tie(one.terms.urgency, one.round, one.token_served) <
+           std::tie(other.terms.urgency, other.round, other.token_served);
+  });
+  changed_.notify();
+}
+
+bool Queue::is_long(const Entry& entry) const {
+  return entry.terms.work > kLongJob || (entry.started && loop_.now() > *entry.started + kLongJob);
 }
 
 bool Queue::may_start(const Entry& entry) const {
   unsigned ahead = 0;
-  for (auto other = entries_.begin(); &*other != &entry; ++other, ++ahead)
-    TICKREC_ASSERT(other->urgency <= entry.urgency);  // Rule 34.
-  return ahead < slots_;
+  unsigned short_ahead = 0;
+  unsigned long_running = 0;
+  for (auto other = entries_.begin(); &*other != &entry; ++other, ++ahead) {
+    TICKREC_ASSERT(other->terms.urgency <= entry.terms.urgency);  // Rule 34.
+    short_ahead += is_long(*other) ? 0 : 1;
+    long_running += is_long(*other) && other->started ? 1 : 0;
+  }
+  if (entry.terms.urgency != protocol::Query::PERSON || is_long(entry)) return ahead < slots_;
+  return short_ahead < slots_ && short_ahead + long_running < 2 * slots_;
 }
 
 unsigned Queue::running() const {
@@ -35,16 +95,21 @@ unsigned Queue::running() const {
 }
 
 WorkerLoad Queue::load_for(Urgency urgency, double spare_cores) const {
+  return load_of([&](const Entry& entry) { return entry.terms.urgency <= urgency; }, spare_cores);
+}
+
+WorkerLoad Queue::load_of(const std::function<bool(const Entry&)>& counts,
+                          double spare_cores) const {
   WorkerLoad load;
   load.set_slots(slots_);
   load.set_spare_cores(static_cast<float>(spare_cores));
   const double speed = std::min(1.0, spare_cores / std::max(running(), 1U));
   for (const Entry& entry : entries_) {
-    if (entry.urgency > urgency) break;
+    if (!counts(entry)) continue;
     const auto done = std::chrono::duration_cast<os::Duration>(
         (loop_.now() - entry.started.value_or(loop_.now())) * speed);
     // One that has outrun its estimate by far will probably take a while yet.
-    add_job(load, std::max(entry.work - done, (done - entry.work) / 2));
+    add_job(load, std::max(entry.terms.work - done, (done - entry.terms.work) / 2));
   }
   return load;
 }

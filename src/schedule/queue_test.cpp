@@ -54,6 +54,37 @@ TEST_F(QueueTest, ALineFullOfBatchesTurnsNoPersonAwayAndIsNoPartOfTheirLoad) {
   EXPECT_THAT(refused, ElementsAre("one too many"));
 }
 
+os::Task<> hold(QueueTest& test, std::string name, Queue::Terms terms) {
+  Queue::Place place(test.queue, std::move(terms));
+  co_await place.await_turn();
+  co_await test.job(name);
+}
+
+TEST_F(QueueTest, TokensTakeTurnsAndEachOnesOldestGoesFirst) {
+  for (const char* name : {"ci 1", "ci 2", "ci 3"})
+    tasks.spawn(hold(*this, name, {Query::BATCH, 10s, "ci"}));
+  universe.run_for(1s);
+  tasks.spawn(hold(*this, "ana young", {Query::BATCH, 10s, "ana"}));
+  tasks.spawn(hold(*this, "ana old", {Query::BATCH, 10s, "ana", 5s}));
+  universe.run_for(1min);
+  EXPECT_THAT(started, ElementsAre("ci 1", "ana old", "ci 2", "ana young", "ci 3"));
+}
+
+TEST_F(QueueTest, OneTokensFullLineTurnsNoOtherAway) {
+  for (size_t count = 0; count <= Queue::kMostWaiting; ++count) add("batch", Query::BATCH);
+  tasks.spawn(hold(*this, "ana", {Query::BATCH, 10s, "ana"}));
+  universe.run_for(15s);
+  EXPECT_THAT(started, ElementsAre("batch", "ana"));
+}
+
+TEST_F(QueueTest, APersonsShortJobWaitsOnlyForShortOnes) {
+  for (const char* name : {"long 1", "long 2"}) add(name, Query::PERSON);
+  for (const char* name : {"short 1", "short 2"})
+    tasks.spawn(hold(*this, name, {Query::PERSON, 1s}));
+  universe.run_for(1s);
+  EXPECT_THAT(started, ElementsAre("long 1", "short 1"));
+}
+
 TEST_F(QueueTest, WorkThatIsLeftFallsAtTheMachinesSpeed) {
   add("ana", Query::PERSON);
   universe.run_for(4s);

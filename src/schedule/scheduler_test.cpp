@@ -27,6 +27,7 @@ struct ScriptedWorker {
   // Until then it is like a worker of an earlier release.
   void answer_probes(float spare_cores) {
     load.set_slots(1);
+    load.set_plays_segments(true);
     load.set_spare_cores(spare_cores);
     server.on<Probe>(kAnyone, [this](const Caller&, const Probe&) {
       Probe::Reply reply;
@@ -36,8 +37,7 @@ struct ScriptedWorker {
   }
   os::Task<Query::Reply> answer(Query query) {
     Query::Reply reply;
-    if (query.latest_finish_ms() > 0 && expected_finish(load, work_of(query)) >
-                                            std::chrono::milliseconds(query.latest_finish_ms())) {
+    if (query.is_an_offer() && !has_a_free_core(load)) {
       *reply.mutable_too_busy() = load;
       co_return reply;
     }

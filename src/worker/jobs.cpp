@@ -32,25 +32,13 @@ void Jobs::note_end(const Error* failure) {
   last_failed_ = real_.loop().now();
 }
 
-os::Task<> Jobs::run(Job job, const protocol::Query& query, Wait& wait) {
-  return queue_.pass(run_on_a_thread(std::move(job), query.urgency(), wait), query.urgency(),
-                     schedule::work_of(query));
-}
-
 os::Task<> Jobs::verify(Job job) {
-  protocol::Query query;
-  query.set_urgency(protocol::Query::VERIFICATION);
-  Wait endless;
-  co_await run(std::move(job), query, endless);
+  constexpr schedule::Urgency kUrgency = protocol::Query::VERIFICATION;
+  schedule::Play endless(real_.loop());
+  co_await queue_.pass(run(std::move(job), kUrgency, endless), kUrgency, schedule::kUsualWork);
 }
 
-os::Task<Bytes> Jobs::play(const protocol::Query& query) {
-  Bytes result;
-  co_await queue_.pass(run_in_a_process(query, result), query.urgency(), schedule::work_of(query));
-  co_return result;
-}
-
-os::Task<> Jobs::run_in_a_process(const protocol::Query& query, Bytes& result) {
+os::Task<Bytes> Jobs::play(const protocol::Query& query, schedule::Play& play) {
   PlayInput input;
   input.mutable_settings()->insert(settings_.given.begin(), settings_.given.end());
   input.mutable_gateways()->Assign(gateways_.addresses().begin(), gateways_.addresses().end());
@@ -59,13 +47,13 @@ os::Task<> Jobs::run_in_a_process(const protocol::Query& query, Bytes& result) {
   input.set_request(query.play());
   input.set_patched(query.body());
   os::Group<bool, Bytes> playing(real_.loop());
-  playing.add(true, play_in_a_process(real_, std::move(input), added_niceness(query.urgency())));
+  playing.add(true,
+              play_in_a_process(real_, std::move(input), added_niceness(query.urgency()), play));
   for (WorkTime worked(real_.loop().now()); worked.by(real_.loop().now()) < kLongest;) {
     auto finished = co_await playing.next(real_.loop().now() + std::chrono::seconds(1));
     if (!finished) continue;
     note_end(finished->outcome ? nullptr : &finished->outcome.error());
-    result = std::move(*finished->outcome);
-    co_return;
+    co_return std::move(*finished->outcome);
   }
   fail(Cause::kRefused, "this is over {} minutes' work for a worker; leave out --workers",
        kLongest.count());
@@ -75,15 +63,15 @@ std::filesystem::path Jobs::cache_folder() const {
   return settings_.data.empty() ? settings_.cache : settings_.data;
 }
 
-os::Task<> Jobs::run_on_a_thread(Job job, schedule::Urgency urgency, Wait& wait) {
-  wait.is_on_a_thread = true;
+os::Task<> Jobs::run(Job job, schedule::Urgency urgency, schedule::Play& play) {
+  play.is_on_a_thread = true;
   const Fd finished(eventfd(0, EFD_CLOEXEC), "start a job");
   std::optional<Error> failure;
   const std::vector<os::Address> addresses = gateways_.addresses();
-  std::jthread thread([&](const std::stop_token& cancelled) {
+  const auto work_to_end = [&](const std::stop_token& cancelled) {
     std::ignore = nice(added_niceness(urgency));  // Of this thread, and all that it starts.
     try {
-      work(job, addresses, cancelled, wait);
+      work(job, addresses, cancelled, play);
     } catch (const Error& error) {
       failure = error;
     } catch (const std::bad_alloc&) {
@@ -94,15 +82,21 @@ os::Task<> Jobs::run_on_a_thread(Job job, schedule::Urgency urgency, Wait& wait)
       failure = Error(Cause::kInternal, error.what());
     }
     eventfd_write(finished.get(), 1);
-  });
+  };
+  std::jthread thread;
+  try {
+    thread = std::jthread(work_to_end);
+  } catch (const std::system_error& error) {
+    fail(Cause::kSystem, "this worker could not start a thread: {}", error.what());
+  }
   co_await real_.readable(finished.get());
   thread.join();
-  if (!wait.has_gone) note_end(failure ? &*failure : nullptr);
+  if (!play.has_gone) note_end(failure ? &*failure : nullptr);
   if (failure) throw Error(*failure);
 }
 
 void Jobs::work(const Job& job, const std::vector<os::Address>& addresses,
-                const std::stop_token& cancelled, const Wait& wait) const {
+                const std::stop_token& cancelled, const schedule::Play& play) const {
   os::RealHost real(settings_.credentials);
   protocol::Gateways gateways(real.host(), addresses);
   protocol::Directory directory(real.host(), gateways, settings_);
@@ -115,7 +109,7 @@ void Jobs::work(const Job& job, const std::vector<os::Address>& addresses,
            "{} are over {} minutes' work for a worker; re-run them with the command", steps,
            kLongest.count());
     }
-    if (wait.has_gone) fail(Cause::kUnavailable, "{}", schedule::kQueryDropped);
+    if (play.has_gone) fail(Cause::kUnavailable, "{}", schedule::kQueryDropped);
   };
   keep_within_bounds({}, {});
   rerun::Cluster cluster{real, gateways, directory};

@@ -6,9 +6,9 @@
 #include "protocol/settings.hpp"
 #include "rerun/source/cluster_recording.hpp"
 #include "rerun/trial/trial.hpp"
+#include "schedule/play.hpp"
 #include "schedule/queue.hpp"
 #include "worker/cache_watch.hpp"
-#include "worker/merger.hpp"
 
 namespace tickrec::worker {
 
@@ -34,6 +34,7 @@ class Jobs {
         cache_watch_(cache_folder()) {}
 
   unsigned slots() const { return queue_.slots(); }
+  schedule::Queue& queue() { return queue_; }
   const schedule::Queue& queue() const { return queue_; }
   // If so, the jobs that have begun may never end. New ones do without the cache.
   bool is_disk_hung() const { return cache_watch_.is_hung(); }
@@ -41,20 +42,18 @@ class Jobs {
   // Empty unless its last few jobs have all failed, lately, as another worker's might not.
   std::string trouble() const;
 
-  // Waits for a slot, and then for `job`, whose Error it throws. Cancelling the task stops the job
+  // In a query's turn, waits for `job`, whose Error it throws. Cancelling the task stops the job
   // at its next step and waits for that, so `job` may use whatever outlives the task.
-  // Throws kUnavailable if too many are waiting, or once its callers no longer do.
-  os::Task<> run(Job job, const protocol::Query& query, Wait& wait);
-  // The same for a job that nobody waits for.
+  // Throws kUnavailable once its callers no longer wait.
+  os::Task<> run(Job job, schedule::Urgency urgency, schedule::Play& play);
+  // The same for a job that nobody waits for. It waits for its turn, or throws as Queue does.
   os::Task<> verify(Job job);
-  // The same for the query's `play`, whose result it returns.
-  os::Task<Bytes> play(const protocol::Query& query);
+  // As run(), for the query's `play`, whose result it returns.
+  os::Task<Bytes> play(const protocol::Query& query, schedule::Play& play);
 
  private:
-  os::Task<> run_on_a_thread(Job job, schedule::Urgency urgency, Wait& wait);
-  os::Task<> run_in_a_process(const protocol::Query& query, Bytes& result);
   void work(const Job& job, const std::vector<os::Address>& addresses,
-            const std::stop_token& cancelled, const Wait& wait) const;
+            const std::stop_token& cancelled, const schedule::Play& play) const;
   std::filesystem::path cache_folder() const;
   // `failure` is null if the job succeeded.
   void note_end(const Error* failure);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "os/real_host.hpp"
+#include "schedule/play.hpp"
 #include "worker/play_process.pb.h"
 
 // A command's play runs in a process of its own. So it can be ended at once, its processor time is
@@ -8,8 +9,9 @@
 namespace tickrec::worker {
 
 // Returns a serialised rerun::TrialResult, or throws what the play does. Cancelling it kills the
-// process.
-os::Task<Bytes> play_in_a_process(os::RealHost& real, PlayInput input, int added_niceness);
+// process. `play` is told how far it has come.
+os::Task<Bytes> play_in_a_process(os::RealHost& real, PlayInput input, int added_niceness,
+                                  schedule::Play& play);
 
 // All that such a process does: `tickrec play`.
 void run_play_process();

@@ -28,7 +28,13 @@ Worker::Worker(os::RealHost& real, const protocol::Settings& settings, unsigned 
       configured_(settings.gateways),
       gateways_(host_, settings.gateways),
       jobs_(real, settings, gateways_, slots),
-      merger_(host_.loop),
+      station_(
+          host_, jobs_.queue(),
+          {.admit = std::bind_front(&Worker::admit, this),
+           .check = [this](const protocol::Caller& caller) { gatekeeper_.require_good(caller); },
+           .load = std::bind_front(&Worker::load_for, this),
+           .work = std::bind_front(&Worker::work_on, this),
+           .trouble = [this] { return jobs_.is_disk_hung() ? kDiskHangs : ""; }}),
       prover_(host_, gateways_, jobs_, settings.copies),
       heard_(host_.loop),
       server_(host_, gatekeeper_, settings.listen.empty() ? kDefaultAddress : settings.listen),
@@ -39,23 +45,7 @@ Worker::Worker(os::RealHost& real, const protocol::Settings& settings, unsigned 
                std::bind_front(&Worker::hear_of_credentials, this)}),
       tasks_(host_.loop) {
   tasks_.spawn(keep_measuring());
-  server_.on<protocol::Probe>(
-      protocol::kReaders, [this](const protocol::Caller&, const protocol::Probe& probe) {
-        protocol::Probe::Reply reply;
-        *reply.mutable_load() = load_for(probe.urgency());
-        reply.mutable_load()->set_has_equal_job(merger_.has(probe.digest()));
-        return reply;
-      });
-  server_.on<protocol::Query>(protocol::kReaders,
-                              [this](const protocol::Caller& caller, protocol::Query query) {
-                                return answer(caller, std::move(query));
-                              });
-  server_.on<protocol::StillWaiting>(
-      protocol::kReaders, [this](const protocol::Caller&, const protocol::StillWaiting& waiting) {
-        merger_.note_waiting(waiting.query());
-        if (jobs_.is_disk_hung()) fail(Cause::kSystem, "{}", kDiskHangs);
-        return protocol::StillWaiting::Reply();
-      });
+  station_.serve(server_);
   for (const os::Address& gateway : settings.gateways) {
     if (known_gateways_.configure(gateway)) enlist_with(gateway);
   }
@@ -74,7 +64,7 @@ void Worker::measure(http::Metrics& metrics) const {
   metrics.gauge("worker_slots", "Re-runs that it can do at once", jobs_.slots());
   metrics.gauge("worker_running", "Re-runs in progress", jobs_.queue().running());
   metrics.gauge("worker_spare_cores", "Cores that other programs leave it", spare_cores_.count());
-  metrics.counter("worker_merged", "Requests that shared another's re-run", merger_.merged());
+  metrics.counter("worker_merged", "Requests that shared another's re-run", station_.merged());
   metrics.counter("worker_samples", "Live sessions that it has re-run", counts.sampled);
   for (const auto& [proof, count] : {std::pair{"verified", counts.verified},
                                      {"diverged", counts.diverged},
@@ -106,7 +96,7 @@ void Worker::hear_of_credentials(const protocol::Enlist::Reply& reply) {
   heard_.notify();
 }
 
-os::Task<> Worker::admit(protocol::Caller caller) {
+os::Task<> Worker::admit(protocol::Caller caller, const protocol::Query& query) {
   const auto is_in_touch = [this] {
     return revocations_heard_ != os::Time() &&
            host_.loop.now() <= revocations_heard_ + 2 * kEnlistTimeout;
@@ -116,6 +106,8 @@ os::Task<> Worker::admit(protocol::Caller caller) {
     fail(Cause::kUnavailable,
          "this worker hears no gateway or recorder, so it cannot check tokens");
   gatekeeper_.require_good(caller);
+  if (!query.play().empty() && gatekeeper_.identify(query.token()).token_id != caller.token_id)
+    fail(Cause::kDenied, "a play must come with its caller's own token");
 }
 
 protocol::WorkerLoad Worker::load_for(schedule::Urgency urgency) const {
@@ -124,6 +116,7 @@ protocol::WorkerLoad Worker::load_for(schedule::Urgency urgency) const {
   load.set_machine(machine_);
   load.set_rules(rerun::kVerdictRules);
   load.set_searches(true);
+  load.set_plays_segments(true);
   return load;
 }
 
@@ -139,41 +132,15 @@ os::Task<> Worker::keep_measuring() {
   }
 }
 
-os::Task<protocol::Query::Reply> Worker::answer(protocol::Caller caller, protocol::Query query) {
-  co_await admit(caller);
-  if (!protocol::Query::Urgency_IsValid(query.urgency())) query.set_urgency(protocol::Query::BATCH);
-  if (!query.play().empty() && gatekeeper_.identify(query.token()).token_id != caller.token_id)
-    fail(Cause::kDenied, "a play must come with its caller's own token");
-  const Bytes digest = query.is_cold() ? "" : schedule::digest_of(query);
-  if (query.latest_finish_ms() > 0 && !merger_.has(digest)) {
-    protocol::Query::Reply reply;
-    *reply.mutable_too_busy() = load_for(query.urgency());
-    const os::Duration finish = schedule::expected_cost(reply.too_busy(), schedule::work_of(query));
-    if (std::cmp_greater(finish / 1ms, query.latest_finish_ms())) co_return reply;
-  }
-  const Merger::Asker asker{query.id(), caller.gives_up};
-  bool is_own = false;
-  const Merger::Work work = [&](Wait& wait) {
-    is_own = true;
-    return work_on(std::move(query), wait);
-  };
-  for (;;) {
-    auto answered = co_await os::attempt(merger_.answer(digest, asker, work));
-    gatekeeper_.require_good(caller);  // It may have been revoked while it waited.
-    // A play uses its first caller's token, whose denial says nothing of the others'.
-    if (answered || is_own || answered.error().cause() != Cause::kDenied)
-      co_return std::move(*answered);
-  }
-}
-
-os::Task<protocol::Query::Reply> Worker::work_on(protocol::Query query, Wait& wait) {
+os::Task<protocol::Query::Reply> Worker::work_on(const protocol::Query& query,
+                                                 schedule::Play& play) {
   protocol::Query::Reply reply;
   if (query.play().empty()) {
     reply.set_content_type("application/json");
     const Jobs::Job job = [&](const Bench& bench) { reply.set_body(views_.answer(query, bench)); };
-    co_await jobs_.run(job, query, wait);
+    co_await jobs_.run(job, query.urgency(), play);
   } else {
-    Bytes result = co_await jobs_.play(query);
+    Bytes result = co_await jobs_.play(query, play);
     reply.set_body(std::move(result));
   }
   co_return reply;

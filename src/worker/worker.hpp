@@ -6,6 +6,7 @@
 #include "http/site.hpp"
 #include "os/signal.hpp"
 #include "protocol/known_gateways.hpp"
+#include "schedule/station.hpp"
 #include "worker/gossip.hpp"
 #include "worker/prover.hpp"
 #include "worker/spare_cores.hpp"
@@ -24,9 +25,8 @@ class Worker {
 
  private:
   bool is_cut_off() const;
-  os::Task<> admit(protocol::Caller caller);
-  os::Task<protocol::Query::Reply> answer(protocol::Caller caller, protocol::Query query);
-  os::Task<protocol::Query::Reply> work_on(protocol::Query query, Wait& wait);
+  os::Task<> admit(protocol::Caller caller, const protocol::Query& query);
+  os::Task<protocol::Query::Reply> work_on(const protocol::Query& query, schedule::Play& play);
   protocol::WorkerLoad load_for(schedule::Urgency urgency) const;
   os::Task<> keep_measuring();
   void hear_of_credentials(const protocol::Enlist::Reply& reply);
@@ -43,7 +43,7 @@ class Worker {
   Views views_;
   SpareCores spare_cores_;
   Jobs jobs_;
-  Merger merger_;
+  schedule::Station station_;
   Prover prover_;
   os::Signal heard_;  // From a gateway or a recorder.
   protocol::Server server_;

@@ -1,13 +1,63 @@
 #include "rerun/remote/pieces.hpp"
 
-namespace tickrec::rerun {
+#include <nlohmann/json.hpp>
 
-std::optional<PlayedPiece> as_piece(const Report& report) {
-  if (report.verdict() == Verdict::kDiverged) return std::nullopt;
+namespace tickrec::rerun {
+namespace {
+
+Bytes bytes_of(uint64_t hash) {
+  Bytes bytes;
+  ByteWriter(bytes).fixed(hash);
+  return bytes;
+}
+
+}  // namespace
+
+SegmentTeller::SegmentTeller(Trial& trial, PlayWatcher watcher, StageTimes times, bool tells_last)
+    : watcher_(std::move(watcher)), times_(std::move(times)), bounds_{trial.steps.first} {
+  bounds_.insert(bounds_.end(), trial.joints.begin(), trial.joints.end());
+  if (tells_last) bounds_.push_back(trial.steps.last);
+  times_.end("locate");
+  trial.on_played = std::bind_front(&SegmentTeller::note_step, this);
+  trial.progress = [this, before = trial.progress](Step reached, StepRange steps) {
+    if (!std::exchange(has_restored_, true)) times_.end("restore");
+    if (before) before(reached, steps);
+  };
+}
+
+void SegmentTeller::note_step(const Report& so_far, Step step) {
+  if (!std::exchange(has_restored_, true)) times_.end("restore");
+  if (!std::exchange(has_caught_up_, true)) times_.end("catch_up");
+  if (watcher_.on_steps) watcher_.on_steps(step - bounds_.front());
+  if (told_ + 1 < bounds_.size() && step == bounds_[told_ + 1]) tell(so_far);
+}
+
+void SegmentTeller::note_end(const Report& report) {
+  const std::optional<Stop>& stop = report.original.stop;
+  if (told_ + 2 == bounds_.size() && stop && stop->kind != Stop::Kind::kDiverged &&
+      stop->step == bounds_.back() && !report.hashes.empty())
+    tell(report);
+}
+
+void SegmentTeller::tell(const Report& so_far) {
+  times_.end("play");
+  TrialResult result;
+  const PlayedPiece& piece = *result.mutable_piece() = as_piece(so_far, bounds_[told_++]);
+  result.set_stage_times(to_line(times_.json()));
+  protocol::PlayedSegment segment;
+  segment.set_entry_hash(bytes_of(piece.hashes(0)));
+  segment.set_exit_hash(bytes_of(*piece.hashes().rbegin()));
+  segment.set_evidence(result.SerializeAsString());
+  if (watcher_.on_segment) watcher_.on_segment(std::move(segment));
+}
+
+PlayedPiece as_piece(const Report& report, Step first) {
   PlayedPiece piece;
   piece.set_checkpoint_step(report.checkpoint_step.number());
-  for (const StateHash hash : report.hashes) piece.add_hashes(static_cast<uint64_t>(hash));
+  for (size_t place = first - report.steps.first; place < report.hashes.size(); ++place)
+    piece.add_hashes(static_cast<uint64_t>(report.hashes[place]));
   for (const StepRange steps : report.unverified.ranges()) {
+    if (steps.last < first) continue;
     piece.add_unverified(steps.first.number());
     piece.add_unverified(steps.last.number());
   }

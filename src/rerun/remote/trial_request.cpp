@@ -1,6 +1,5 @@
 #include "rerun/remote/trial_request.hpp"
 
-#include "rerun/remote/pieces.hpp"
 #include "rerun/remote/search.hpp"
 #include "rerun/remote/summary.hpp"
 #include "rerun/trial/batch.hpp"
@@ -24,7 +23,13 @@ Trial trial_in(const TrialRequest& request) {
   trial.prove = request.prove();
   trial.first_step_is_chosen = request.first_step_is_chosen();
   trial.finish_original = request.finish_original();
-  trial.list_hashes = request.list_hashes() || request.is_piece();
+  Step previous = trial.steps.first;
+  for (const uint64_t joint : request.joints()) {
+    if (Step(joint) <= previous || Step(joint) >= trial.steps.last)
+      fail(Cause::kInvalid, "a play's segments must lie in order within its steps");
+    trial.joints.push_back(previous = Step(joint));
+  }
+  trial.list_hashes = request.list_hashes() || request.is_piece() || !trial.joints.empty();
   trial.hash_from_scratch = request.hash_from_scratch();
   trial.player.afresh = request.afresh();
   trial.player.step_timeout = std::chrono::milliseconds(request.step_timeout_ms());
@@ -41,9 +46,9 @@ std::unique_ptr<Recording> open(const TrialRequest& request, const Cluster& clus
   return ClusterRecording::of_located(cluster, std::move(located));
 }
 
-// Why it went wrong is left to a play of the whole window.
+// Why it went wrong is left to a play from the first step.
 std::optional<PlayedPiece> play_piece(Recording& recording, Trial trial, bool follows_another,
-                                      StageTimes& times) {
+                                      const PlayWatcher& watcher, StageTimes& times) {
   struct WouldCatchUp : std::exception {};
   if (follows_another) {
     if (Step(recording.plan(trial.steps).checkpoint().steps().first()) != trial.steps.first)
@@ -53,8 +58,12 @@ std::optional<PlayedPiece> play_piece(Recording& recording, Trial trial, bool fo
       if (reached < steps.first) throw WouldCatchUp();
     };
   }
+  SegmentTeller teller(trial, watcher, times, true);
   try {
-    return as_piece(despite_interruptions([&] { return run_plain(recording, trial, times); }));
+    const Report report = despite_interruptions([&] { return run_plain(recording, trial, times); });
+    if (report.verdict() == Verdict::kDiverged) return std::nullopt;
+    teller.note_end(report);
+    return as_piece(report, trial.steps.first);
   } catch (const WouldCatchUp&) {
     return std::nullopt;
   } catch (const PastLiveRoomsDeath&) {
@@ -101,7 +110,8 @@ void take_callers_environment(const TrialRequest& request) {
   setenv(kAllowedImports, request.allowed_imports().c_str(), 1);
 }
 
-TrialResult carry_out(const TrialRequest& request, Bytes patched, const Cluster& cluster) {
+TrialResult carry_out(const TrialRequest& request, Bytes patched, const Cluster& cluster,
+                      const PlayWatcher& watcher) {
   StageTimes times = StageTimes::since_process_start();
   Trial trial = trial_in(request);
   const std::unique_ptr<Recording> recording = open(request, cluster, trial.steps);
@@ -110,7 +120,7 @@ TrialResult carry_out(const TrialRequest& request, Bytes patched, const Cluster&
   if (request.is_piece()) {
     if (request.looks_further()) recording->pieces_around(trial.steps);
     times.end("locate");
-    if (auto piece = play_piece(*recording, trial, request.follows_another(), times))
+    if (auto piece = play_piece(*recording, trial, request.follows_another(), watcher, times))
       *result.mutable_piece() = std::move(*piece);
   } else if (request.is_a_case()) {
     result.set_json(to_line(full_report(*recording, trial)));
@@ -124,7 +134,10 @@ TrialResult carry_out(const TrialRequest& request, Bytes patched, const Cluster&
   } else {
     trial.stage_times = times;
     trial.confirms = !trial.prove;
-    const Report report = run_trial(*recording, trial);
+    std::optional<SegmentTeller> teller;
+    if (!trial.patched && !trial.check) teller.emplace(trial, watcher, times, false);
+    Report report = run_trial(*recording, trial);
+    if (!request.list_hashes()) report.hashes.clear();
     const Summary summary = summarize(report);
     result.set_json(to_line(summary.json));
     result.set_text(summary.text);

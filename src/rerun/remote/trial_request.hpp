@@ -1,6 +1,6 @@
 #pragma once
 
-#include "rerun/remote/trial_request.pb.h"
+#include "rerun/remote/pieces.hpp"
 #include "rerun/source/cluster_recording.hpp"
 #include "rerun/trial/trial.hpp"
 
@@ -12,7 +12,8 @@ TrialRequest request_for(const ClusterRecording& recording, const Trial& trial);
 TrialRequest request_for(const format::SessionInfo& session, const Trial& trial);
 
 // Throws as run_trial() does. `patched` is empty if there is none.
-TrialResult carry_out(const TrialRequest& request, Bytes patched, const Cluster& cluster);
+TrialResult carry_out(const TrialRequest& request, Bytes patched, const Cluster& cluster,
+                      const PlayWatcher& watcher = {});
 // For a process that plays for someone else, before it starts a thread. A verdict must not depend
 // on the variables of whoever happens to play.
 void take_callers_environment(const TrialRequest& request);

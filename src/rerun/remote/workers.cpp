@@ -1,11 +1,10 @@
 #include "rerun/remote/workers.hpp"
-#include "rerun/replay/opening.hpp"
 
 #include "base/limits.hpp"
 #include "base/text.hpp"
-#include "rerun/remote/pieces.hpp"
+#include "rerun/remote/window_job.hpp"
+#include "rerun/replay/opening.hpp"
 #include "rerun/trial/batch.hpp"
-#include "rerun/trial/runner.hpp"
 #include "schedule/roster.hpp"
 
 namespace tickrec::rerun {
@@ -16,13 +15,20 @@ using protocol::WorkerLoad;
 
 // A worker has a limit of its own, and says so. This leaves it time for a wait in its queue too.
 constexpr os::Duration kTimeout = 30min;
-// Enough to choose about six pieces' workers from, once four machines are left out.
-constexpr size_t kProbes = 12;
 constexpr int kPlaysInAProof = 50;
-// Fewer are unlikely to have a checkpoint among them that the mark does not hold.
-constexpr uint64_t kStepsWorthALook = 600;
+// A share of a proof plays for about this long, so that others get their turns (rule 43). But each
+// must link the patch anew, and that may take only a part of its time.
+constexpr os::Duration kTimeForAShare = 2s;
+constexpr os::Duration kTimeToLinkByte = 100ns;
+constexpr int kPlayForEachOpening = 4;
 
 bool gives_older_verdicts(const WorkerLoad& worker) { return worker.rules() < kVerdictRules; }
+
+Summary summary_in(const TrialResult& result) {
+  if (result.conclusion() > static_cast<uint32_t>(Conclusion::kInconclusive))
+    fail(Cause::kUnavailable, "the worker is of a later release");
+  return {Json::parse(result.json()), result.text(), static_cast<Conclusion>(result.conclusion())};
+}
 
 }  // namespace
 
@@ -51,14 +57,7 @@ os::Task<> Workers::find_and_probe() {
   std::vector<WorkerLoad> found = co_await schedule::find_workers(real_.host(), settings_);
   std::erase_if(found, gives_older_verdicts);
   listed_ = found;
-  found = schedule::most_promising(std::move(found), kProbes, real_.host().random);
-  std::vector<WorkerLoad> probed =
-      co_await scheduler_.probe(found, protocol::Query::PERSON, Bytes());
-  if (probed.empty()) {
-    std::erase_if(listed_, [&](const WorkerLoad& worker) {
-      return std::ranges::count(found, worker.address(), &WorkerLoad::address) > 0;
-    });
-  }
+  std::vector<WorkerLoad> probed = co_await scheduler_.probe_first(found);
   std::erase_if(probed, gives_older_verdicts);
   choice_.probed = std::move(probed);
 }
@@ -81,9 +80,10 @@ std::optional<Summary> Workers::run(ClusterRecording& recording, const Trial& tr
   times.end("probe");
   if (listed_.empty()) return std::nullopt;
   leave_out_busy_machines(recording);
+  account_.emplace(real_.loop().now() - times.total());
   std::optional<Summary> summary;
   try {
-    if (!trial.patched && !trial.check) summary = run_split(recording, trial);
+    if (!trial.patched && !trial.check) summary = run_in_segments(recording, trial);
     if (trial.prove) summary = run_spread(recording, trial);
     if (!summary) summary = run_whole(recording, trial);
   } catch (const Error& error) {
@@ -93,51 +93,22 @@ std::optional<Summary> Workers::run(ClusterRecording& recording, const Trial& tr
   }
   times.end("workers");
   summary->json["times_ms"] = times.json();
-  if (abandoned_ > 0s) summary->json["abandoned_ms"] = abandoned_ / 1ms;
-  for (auto& [first_step, piece] : pieces_) summary->json["pieces"].push_back(std::move(piece));
+  account_->add_to(summary->json);
   return summary;
 }
 
-// Nothing if one piece is quickest, or if the pieces show anything but an exact re-run.
-std::optional<Summary> Workers::run_split(ClusterRecording& recording, const Trial& trial) {
-  if (choice_.probed.empty() || options_.most_pieces == 1) return std::nullopt;
-  recording.await_split_points(trial.steps);
-  const bool looks_further =
-      trial.steps.count() >= kStepsWorthALook &&
-      (recording.split_points(trial.steps).empty() || recording.mark() == nullptr ||
-       recording.window().spanning(trial.steps) != recording.window());
-  if (looks_further) recording.pieces_around(trial.steps);
-  const std::vector<schedule::PlannedPiece> plan =
-      schedule::plan_pieces({.steps = trial.steps,
-                             .points = recording.split_points(trial.steps),
-                             .time_to_play = recording.time_to_play(trial.steps.count()),
-                             .time_to_open = time_to_open(recording, trial.steps),
-                             .most_pieces = options_.most_pieces},
-                            choice_.probed);
-  if (plan.size() == 1) return std::nullopt;
-  std::vector<Job> jobs;
-  for (const schedule::PlannedPiece& piece : plan) {
-    Trial part = trial;
-    part.steps = piece.steps;
-    part.hash_from_scratch =
-        trial.hash_from_scratch && (jobs.empty() || piece.steps.last == trial.steps.last);
-    jobs.push_back({request_for(recording, part), piece.work, piece.worker});
-    jobs.back().request.set_is_piece(true);
-    jobs.back().request.set_follows_another(jobs.size() > 1);
-    jobs.back().request.set_looks_further(looks_further);
-  }
-  const std::vector<TrialResult> results = real_.run(ask_all(std::move(jobs), trial));
-
-  Report whole = blank_report(recording, trial.steps);
-  for (size_t place = 0; place < plan.size(); ++place) {
-    if (join_piece(whole, plan[place].steps, results[place].piece())) continue;
-    for (const schedule::PlannedPiece& piece : plan) abandoned_ += piece.work;
-    pieces_.clear();
-    return std::nullopt;
-  }
-  if (whole.last_matched <= whole.checkpoint_step) return std::nullopt;
-  if (!trial.list_hashes) whole.hashes.clear();
-  return summarize(whole);
+// Nothing if only a play in one piece can give the verdict.
+std::optional<Summary> Workers::run_in_segments(ClusterRecording& recording, const Trial& trial) {
+  const WindowJob window(recording, trial, options_.most_pieces);
+  protocol::Query query;
+  query.set_token(settings_.credentials.token);
+  query.set_is_cold(options_.is_cold);
+  const schedule::Dealt dealt = real_.run(scheduler_.deal(query, window.job(), choice_));
+  choice_.probed.clear();
+  if (dealt.whole) return summary_in(note_whole(dealt, trial.steps));
+  account_->note_segments(dealt, window.bounds());
+  const std::optional<Report> report = window.join(dealt.segments);
+  return report ? std::optional(summarize(*report)) : std::nullopt;
 }
 
 std::optional<Summary> Workers::run_spread(ClusterRecording& recording, Trial proof) {
@@ -145,17 +116,24 @@ std::optional<Summary> Workers::run_spread(ClusterRecording& recording, Trial pr
   for (const WorkerLoad& worker : listed_) slots += worker.slots();
   slots = std::min(slots, options_.most_pieces);
   if (slots < 2) return std::nullopt;
+  // The shares come much later, and should not all look at the same workers.
+  choice_.probed.clear();
+  choice_.workers = [this] {
+    std::ranges::shuffle(listed_, real_.host().random);
+    return listed_;
+  };
   TrialRequest request = request_for(recording, proof);
-  const auto play = [&](const std::vector<Elsewhere::Share>& shares) {
-    std::vector<Job> jobs;
-    for (const auto& [share, steps] : shares) {
+  const os::Duration opening = time_to_open(recording, proof.steps) +
+                               kTimeToLinkByte * (proof.patched ? proof.patched->size() : 0);
+  const auto play = [&](const std::vector<Elsewhere::Share>& wanted) {
+    std::vector<Share> shares;
+    for (const auto& [share, steps] : wanted) {
       request.set_share(share);
-      jobs.push_back(
-          {request, time_to_open(recording, proof.steps) + recording.time_to_play(steps)});
+      shares.push_back({request, opening + recording.time_to_play(steps)});
     }
     std::vector<Bytes> answers;
     try {
-      for (const TrialResult& result : real_.run(ask_all(std::move(jobs), proof)))
+      for (const TrialResult& result : real_.run(ask_all(std::move(shares), proof, slots)))
         answers.push_back(result.share());
     } catch (const Error& error) {
       if (!schedule::is_workers_own(error)) throw;
@@ -165,53 +143,47 @@ std::optional<Summary> Workers::run_spread(ClusterRecording& recording, Trial pr
     }
     return answers;
   };
-  proof.elsewhere = {slots, play};
+  const os::Duration time_for_a_share = std::max(kTimeForAShare, kPlayForEachOpening * opening);
+  proof.elsewhere = {slots, std::max<uint64_t>(time_for_a_share / recording.time_to_play(1), 1),
+                     play};
   return summarize(run_trial(recording, proof));
 }
 
 Summary Workers::run_whole(ClusterRecording& recording, const Trial& trial) {
   const int plays = trial.prove ? kPlaysInAProof : trial.patched ? 2 : 1;
-  Job job{request_for(recording, trial), time_to_open(recording, trial.steps) +
-                                             plays * recording.time_to_play(trial.steps.count())};
-  const TrialResult result = real_.run(ask_all({std::move(job)}, trial)).front();
-  if (result.conclusion() > static_cast<uint32_t>(Conclusion::kInconclusive))
-    fail(Cause::kUnavailable, "the worker is of a later release");
-  return {Json::parse(result.json()), result.text(), static_cast<Conclusion>(result.conclusion())};
+  const os::Duration work =
+      time_to_open(recording, trial.steps) + plays * recording.time_to_play(trial.steps.count());
+  return summary_in(real_.run(ask({request_for(recording, trial), work}, trial)));
 }
 
-os::Task<std::vector<TrialResult>> Workers::ask_all(std::vector<Job> jobs, const Trial& trial) {
-  const bool are_pieces = !jobs.empty() && jobs.front().request.is_piece();
+os::Task<std::vector<TrialResult>> Workers::ask_all(std::vector<Share> shares, const Trial& trial,
+                                                    size_t most_at_once) {
   os::Group<size_t, TrialResult> asked(real_.loop());
-  for (size_t place = 0; place < jobs.size(); ++place)
-    asked.add(place, ask(std::move(jobs[place]), trial));
-  std::vector<TrialResult> results(jobs.size());
-  while (auto finished = co_await asked.next()) {
+  std::vector<TrialResult> results(shares.size());
+  for (size_t next = 0;;) {
+    for (; next < shares.size() && asked.pending() < most_at_once; ++next)
+      asked.add(next, ask(std::move(shares[next]), trial));
+    auto finished = co_await asked.next();
+    if (!finished) co_return results;
     results[finished->key] = std::move(*finished->outcome);
-    if (are_pieces && !results[finished->key].has_piece()) break;
   }
-  choice_.probed.clear();
-  co_return results;
 }
 
-os::Task<TrialResult> Workers::ask(Job job, const Trial& trial) {
-  protocol::Query query = query_for(job.request, trial, settings_.credentials.token);
-  query.set_work_ms(std::clamp<int64_t>(job.work / 1ms, 1, UINT32_MAX));
+os::Task<TrialResult> Workers::ask(Share share, const Trial& trial) {
+  protocol::Query query = query_for(share.request, trial, settings_.credentials.token);
+  query.set_work_ms(std::clamp<int64_t>(share.work / 1ms, 1, UINT32_MAX));
   query.set_is_cold(options_.is_cold);
-  schedule::WorkerChoice choice = choice_;
-  choice.favourite = job.worker;
-  const os::Time began = real_.loop().now();
-  const schedule::Scheduler::Answer answer = co_await scheduler_.ask(query, choice);
-  auto result = format::parse<TrialResult>(answer.reply.body(), "a worker's answer");
-  Json& piece = pieces_.emplace(job.request.first_step(), Json::object())->second;
-  piece["first_step"] = job.request.first_step();
-  piece["last_step"] = job.request.last_step();
-  piece["worker"] = answer.worker.address();
-  piece["machine"] = answer.worker.machine();
-  piece["tries"] = answer.tries;
-  piece["ms"] = (real_.loop().now() - began) / 1ms;
-  piece["cpu_ms"] = result.cpu_us() / 1000;
-  piece["times_ms"] = Json::parse(result.stage_times(), nullptr, false);
-  co_return result;
+  if (trial.prove) query.set_urgency(protocol::Query::BATCH);
+  auto dealing = scheduler_.deal(query, schedule::in_one_piece(query), choice_);
+  const schedule::Dealt dealt = co_await dealing;
+  co_return note_whole(dealt, trial.steps);
+}
+
+TrialResult Workers::note_whole(const schedule::Dealt& dealt, StepRange steps) {
+  if (!dealt.whole) fail(Cause::kUnavailable, "a worker gave no answer");
+  auto result = format::parse<TrialResult>(dealt.whole->body(), "a worker's answer");
+  account_->note_whole(dealt, steps, result);
+  return result;
 }
 
 }  // namespace tickrec::rerun

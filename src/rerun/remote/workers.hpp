@@ -1,10 +1,10 @@
 #pragma once
 
 #include "os/scope.hpp"
+#include "rerun/remote/play_account.hpp"
 #include "rerun/remote/summary.hpp"
 #include "rerun/remote/trial_request.hpp"
 #include "schedule/scheduler.hpp"
-#include "schedule/split.hpp"
 
 namespace tickrec::rerun {
 
@@ -24,27 +24,29 @@ class Workers {
   // arguments must outlive it.
   Workers(os::RealHost& real, const protocol::Settings& settings, Options options);
 
-  // As run_trial(), with "pieces" added to the JSON. A trial with no patch and no check is split
-  // if that is quicker. A proof plays its window here, and has its other plays spread, unless the
-  // workers have only one slot. Nothing if no worker could run it: trouble() then says why.
+  // As run_trial(), with "pieces" added to the JSON. A trial with no patch and no check is
+  // dealt out in segments. A proof plays its window here, and has its other plays spread, unless
+  // the workers have only one slot. Nothing if no worker could run it: trouble() then says why.
   std::optional<Summary> run(ClusterRecording& recording, const Trial& trial);
   const std::string& trouble() const { return trouble_; }
 
  private:
-  struct Job {
+  struct Share {
     TrialRequest request;
     os::Duration work;
-    os::Address worker;  // The one that was planned for it, if any.
   };
 
   os::Task<> find_and_probe();
   void leave_out_busy_machines(const ClusterRecording& recording);
-  std::optional<Summary> run_split(ClusterRecording& recording, const Trial& trial);
+  std::optional<Summary> run_in_segments(ClusterRecording& recording, const Trial& trial);
   std::optional<Summary> run_spread(ClusterRecording& recording, Trial proof);
   Summary run_whole(ClusterRecording& recording, const Trial& trial);
-  // Their results, in order. Once a piece has failed, the rest are not waited for.
-  os::Task<std::vector<TrialResult>> ask_all(std::vector<Job> jobs, const Trial& trial);
-  os::Task<TrialResult> ask(Job job, const Trial& trial);
+  // Their results, in order.
+  os::Task<std::vector<TrialResult>> ask_all(std::vector<Share> shares, const Trial& trial,
+                                             size_t most_at_once);
+  os::Task<TrialResult> ask(Share share, const Trial& trial);
+  // The result of a whole answer.
+  TrialResult note_whole(const schedule::Dealt& dealt, StepRange steps);
 
   os::RealHost& real_;
   const protocol::Settings& settings_;
@@ -52,8 +54,7 @@ class Workers {
   schedule::Scheduler scheduler_;
   std::vector<protocol::WorkerLoad> listed_;
   schedule::WorkerChoice choice_;
-  std::multimap<uint64_t, Json> pieces_;  // All that were played, by first step.
-  os::Duration abandoned_{};              // The work that was planned for a split that failed.
+  std::optional<PlayAccount> account_;
   std::string trouble_ = "no worker is up";
   os::Group<bool> finding_;
 };

@@ -144,8 +144,8 @@ void Replay::write(uint64_t address, BytesView bytes) {
 
 // Late, so that little is fetched again for the game, but while it still has steps to play.
 void Replay::check_the_rest_in_time() {
-  const uint64_t left = steps_.last - step_;
-  if (!is_paged() || left > std::min(kStepsAhead, (steps_.last - opening_.step + 1) / 2)) return;
+  const Step last = options_.joints.empty() ? steps_.last : options_.joints.front();
+  if (!is_paged() || last > step_ + std::min(kStepsAhead, (last - opening_.step + 1) / 2)) return;
   order_steps();
   opening_.pager->check_the_rest();
 }
@@ -203,7 +203,9 @@ void Replay::order_steps() {
   const Step last = options_.wait_at_first_step ? steps_.first
                     : later_                    ? later_->start()
                                                 : first_split_.value_or(steps_.last);
-  const Step asked_for = options_.runs_ahead ? last : std::max(steps_.first, step_ + 1);
+  const auto joint = std::ranges::upper_bound(options_.joints, step_);
+  const Step ahead = joint != options_.joints.end() ? *joint : last;
+  const Step asked_for = options_.runs_ahead ? ahead : std::max(steps_.first, step_ + 1);
   while (ordered_ < std::min({last, asked_for, step_ + kStepsAhead})) {
     Order order = order_for(Order::STEP, ++ordered_);
     const StepRecord& live = opening_.log_cursor.at(ordered_);

@@ -25,7 +25,10 @@ struct ReplayOptions {
   bool wait_at_first_step = false;  // The game runs no further until go_on().
   bool runs_ahead = true;           // If not, each step after the first waits for its advance().
   bool verify = true;               // Stops at a step that is not as the log has it.
-  bool uses_spare_cores = false;    // For the later steps of a long replay.
+  // Steps, in order, at which the replay may be ended. The game runs past none before it has been
+  // looked at, and what the game does not touch is checked before the first.
+  std::vector<Step> joints;
+  bool uses_spare_cores = false;  // For the later steps of a long replay.
   // With that and `watch`, each later part shows its steps to its own copy of this, on its own
   // thread, from the last of the part before. It is quicker, but world() then ends with the first
   // part.

@@ -47,14 +47,16 @@ void StageTimes::end(const std::string& part) {
   parts_[part] += lap_began_ - began;
 }
 
+os::Duration StageTimes::total() const {
+  os::Duration total{};
+  for (const auto& [part, time] : parts_) total += time;
+  return total;
+}
+
 Json StageTimes::json() const {
   Json json;
-  os::Duration total{};
-  for (const auto& [part, time] : parts_) {
-    json[part] = in_ms(time);
-    total += time;
-  }
-  json["total"] = in_ms(total);
+  for (const auto& [part, time] : parts_) json[part] = in_ms(time);
+  json["total"] = in_ms(total());
   return json;
 }
 

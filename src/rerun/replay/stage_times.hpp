@@ -16,6 +16,7 @@ class StageTimes {
 
   // Adds the time since the last lap to `part`.
   void end(const std::string& part);
+  os::Duration total() const;
   // Milliseconds for each part, and their "total".
   Json json() const;
 

@@ -22,6 +22,7 @@ constexpr os::Duration kLongestLocalRoundTrip = std::chrono::microseconds(80);
 constexpr uint64_t kBytesInFirstRound = 64 << 10;
 // A holder that has restarted first has to verify the mark's objects.
 constexpr os::Duration kTimeToList = std::chrono::seconds(10);
+constexpr os::Duration kWaitForSplits = std::chrono::seconds(1);  // As long as a recorder allows.
 // An older recorder answers at once, whatever it is asked to wait for.
 constexpr os::Duration kShortestPoll = std::chrono::milliseconds(20);
 
@@ -32,10 +33,9 @@ os::Task<FoundSplits> await_splits_at(os::Host& host, os::Address holder, MarkId
   question.set_mark(mark.bytes());
   question.set_even_if_unsure(true);
   question.set_wait_for_splits(true);
-  question.set_shortcut_wait_ms(kDirectoryEvery / std::chrono::milliseconds(1));
+  question.set_shortcut_wait_ms(kWaitForSplits / std::chrono::milliseconds(1));
   for (;;) {
-    const auto reply =
-        co_await protocol::call(host, holder, question, 4 * kDirectoryEvery, os::Lane::kBulk);
+    const auto reply = co_await protocol::call(host, holder, question, kTimeToList);
     const auto found =
         std::ranges::find(reply.holds(), format::Hold::SPLITS, &format::Hold::purpose);
     if (found != reply.holds().end()) co_return std::pair(holder, *found);
@@ -45,8 +45,7 @@ os::Task<FoundSplits> await_splits_at(os::Host& host, os::Address holder, MarkId
 }
 
 os::Task<FoundSplits> await_splits(os::Host& host, std::vector<os::Address> holders, MarkId mark,
-                                   os::Duration patience) {
-  const os::Time deadline = host.loop.now() + patience;
+                                   os::Time deadline) {
   os::Group<os::Address, FoundSplits> calls(host.loop);
   for (const os::Address& holder : holders) calls.add(holder, await_splits_at(host, holder, mark));
   while (auto listed = co_await calls.next(deadline)) {
@@ -278,17 +277,21 @@ void ClusterRecording::await_late_shortcut(os::Duration patience) {
   }
 }
 
-std::optional<format::Hold> ClusterRecording::look_for_splits(os::Duration patience) {
-  FoundSplits found = cluster_.real.run(await_splits(
-      cluster_.real.host(), holders_, MarkId(mark()->id()), patience + 2 * round_trip()));
-  if (!found) return std::nullopt;
+void ClusterRecording::look_for_splits(os::Duration patience) {
+  cluster_.real.run(receive_splits(cluster_.real.loop().now() + patience + 2 * round_trip()));
+}
+
+os::Task<> ClusterRecording::receive_splits(os::Time deadline) {
+  auto awaiting = await_splits(cluster_.real.host(), holders_, MarkId(mark()->id()), deadline);
+  FoundSplits found = co_await awaiting;
+  if (!found) co_return;
   holder_of_splits_ = found->first;
   *located_mark_.add_holds() = found->second;
   auto& holders = *located_mark_.mutable_holders();
   for (int place = 1; place < holders.size(); ++place) {
     if (holders[place].address() == holder_of_splits_) holders.SwapElements(0, place);
   }
-  return std::move(found->second);
+  add_hold(std::move(found->second));
 }
 
 os::Duration ClusterRecording::round_trip() const {

@@ -59,6 +59,8 @@ class ClusterRecording : public Recording {
   void find_holds(const protocol::DescribeMark::Reply& described,
                   const std::function<bool(const protocol::DescribeMark::Hold&)>& is_spare,
                   Gaps& gaps);
+  // Takes in the hold of late_split_points(), if it comes in time.
+  os::Task<> receive_splits(os::Time deadline = os::kNever);
   Gaps window_gaps() const override { return window_gaps_; }
   void want_every_piece() override;
   unsigned silent_recorders() const override { return silent_recorders_; }
@@ -69,7 +71,7 @@ class ClusterRecording : public Recording {
   void take_located(protocol::LocateMark::Reply reply);
   bool has_or_finds(const protocol::DescribeMark::Hold& wanted);
   Found look_for(StepRange steps) override;
-  std::optional<format::Hold> look_for_splits(os::Duration patience) override;
+  void look_for_splits(os::Duration patience) override;
   void name_holder_of_splits(std::vector<protocol::Wanted>& wanted) const;
   Found locate(const std::string& session, StepRange steps);
   bool add_holders(const google::protobuf::RepeatedPtrField<protocol::RecorderInfo>& holders);

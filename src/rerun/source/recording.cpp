@@ -114,7 +114,7 @@ void Recording::await_split_points(StepRange steps) {
   has_awaited_splits_ = true;
   // Four parts save three quarters of the play, so points that come within half of it still gain.
   const os::Duration patience = std::min(time_to_play(window().count()) / 2, kLongestSplitWait);
-  if (std::optional<format::Hold> hold = look_for_splits(patience)) add_hold(*std::move(hold));
+  look_for_splits(patience);
 }
 
 os::Duration Recording::time_to_fetch(const std::vector<protocol::Wanted>& wanted) const {

@@ -144,9 +144,7 @@ class Recording {
   };
   // Looks beyond what the mark's holds name.
   virtual Found look_for(StepRange steps) = 0;
-  virtual std::optional<format::Hold> look_for_splits(os::Duration /*patience*/) {
-    return std::nullopt;
-  }
+  virtual void look_for_splits(os::Duration /*patience*/) {}
   const format::Hold* splits() const;  // Null if it is not known.
   void choose_mark(std::vector<format::Hold> holds, std::vector<format::Fact> facts);
   void add_hold(format::Hold hold);

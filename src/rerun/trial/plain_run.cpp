@@ -21,6 +21,7 @@ void play(Recording& recording, Runner& original, Report& report) {
     original.look();
     if (trial.on_checked) trial.on_checked(replay.record(), original.check.value());
     if (replay.at_end() && trial.hash_from_scratch) report.full_hash = replay.hash_from_scratch();
+    if (trial.on_played) trial.on_played(report, replay.step());
     if (trial.stop_at_failed_check && original.check->result().failures > 0 &&
         !original.check->may_take_failures_back())
       report.steps.last = replay.step();
@@ -54,6 +55,7 @@ std::optional<Report> run(Recording& recording, const Trial& trial, StageTimes& 
       ReplayOptions{.player = trial.player,
                     .watch = watch,
                     .play_first_step = watch,
+                    .joints = trial.joints,
                     .uses_spare_cores = is_quick && trial.jobs > 1,
                     .restoring = is_quick && !watch ? Restoring::kOnDemand : Restoring::kWhole});
   const bool took_short_cut = original.replay->is_paged() || original.replay->is_segmented();

@@ -14,14 +14,17 @@ struct Bundle {
 };
 
 // No play is split, and each worker must be sent the build and fetch the world. So it takes only as
-// many as end well before the longest play does.
+// many as end well before the longest play does, unless they would hold their slots for long.
 std::vector<Bundle> deal(const Plays& plays, std::vector<PlayTask> tasks) {
   const auto steps_of = [&](const PlayTask& task) { return plays.steps_of(task); };
   std::ranges::stable_sort(tasks, std::greater(), steps_of);
   uint64_t all = 0;
   for (const PlayTask& task : tasks) all += steps_of(task);
-  std::vector<Bundle> bundles(std::min<uint64_t>(
-      {plays.trial().elsewhere.slots, tasks.size(), 2 * all / (steps_of(tasks.front()) + 1) + 1}));
+  const Elsewhere& elsewhere = plays.trial().elsewhere;
+  const uint64_t at_once =
+      std::min<uint64_t>(elsewhere.slots, 2 * all / (steps_of(tasks.front()) + 1) + 1);
+  std::vector<Bundle> bundles(
+      std::min<uint64_t>(std::max(at_once, all / elsewhere.steps_in_a_share), tasks.size()));
   for (const PlayTask& task : tasks) {
     Bundle& lightest = *std::ranges::min_element(bundles, {}, &Bundle::steps);
     lightest.tasks.push_back(task);

@@ -20,6 +20,7 @@ struct Elsewhere {
   };
 
   size_t slots = 0;  // How many shares they can play at once. Zero if there are none.
+  uint64_t steps_in_a_share = UINT64_MAX;  // About the most, so that others get their turns.
   // Their answers, in order. None if they could not be had: the proof then plays those itself.
   std::function<std::vector<Bytes>(const std::vector<Share>&)> play;
 };
@@ -54,6 +55,9 @@ struct Trial {
   std::function<void(const Report&)> on_window;      // Told of a proof's first play, at once.
   // Without a patch, told of each step that the check has seen. The steps may start over.
   std::function<void(const StepRecord&, Check&)> on_checked;
+  // The same for each step that the report has, with or without a check.
+  std::function<void(const Report& so_far, Step)> on_played;
+  std::vector<Step> joints;  // As in ReplayOptions.
   // Kept by a caller that tries many patches on the same steps, with the same check. Or null.
   std::shared_ptr<const RecordedStart> recorded_start;
   Elsewhere elsewhere;

@@ -1,0 +1,68 @@
+#include "rerun/remote/play_account.hpp"
+
+#include "format/records.hpp"
+
+namespace tickrec::rerun {
+
+using namespace std::chrono_literals;
+using schedule::Played;
+
+void PlayAccount::note_whole(const schedule::Dealt& dealt, StepRange steps,
+                             const TrialResult& result) {
+  const Played& play = dealt.plays[dealt.whole_play];
+  size_t tries = 1;
+  for (const Played& other : dealt.plays) {
+    if (&other == &play) continue;
+    abandoned_ += other.cpu;
+    if (!other.was_withdrawn_unbegun) ++tries;
+  }
+  const os::Duration cpu = std::chrono::microseconds(result.cpu_us());
+  note_piece(play, steps, tries, std::max(play.cpu, cpu), result);
+}
+
+void PlayAccount::note_segments(const schedule::Dealt& dealt, const std::vector<Step>& bounds) {
+  std::vector<os::Duration> uncounted;
+  uncounted.reserve(dealt.plays.size());
+  for (const Played& play : dealt.plays) uncounted.push_back(play.cpu);
+  for (size_t first = 0, end = 0; first < dealt.segments.size(); first = end) {
+    const size_t player = dealt.segments[first].play;
+    while (end < dealt.segments.size() && dealt.segments[end].play == player) ++end;
+    const Played& play = dealt.plays[player];
+    const auto was_at_it = [&](const Played& other) {
+      return &other != &play && !other.was_withdrawn_unbegun && first <= other.unfinished &&
+             other.unfinished < end;
+    };
+    note_piece(play, {bounds[first], bounds[end]},
+               1 + std::ranges::count_if(dealt.plays, was_at_it),
+               std::exchange(uncounted[player], {}),
+               format::parse<TrialResult>(dealt.segments[end - 1].played.evidence(), "a segment"));
+  }
+  for (const os::Duration cpu : uncounted) abandoned_ += cpu;
+}
+
+void PlayAccount::note_piece(const Played& play, StepRange steps, size_t tries, os::Duration cpu,
+                             const TrialResult& result) {
+  const auto in_ms = [this](std::optional<os::Time> time) {
+    return time ? Json((*time - began_) / 1ms) : Json();
+  };
+  pieces_.emplace(steps.first,
+                  Json{{"first_step", steps.first.number()},
+                       {"last_step", steps.last.number()},
+                       {"worker", play.worker.address()},
+                       {"machine", play.worker.machine()},
+                       {"tries", tries},
+                       {"ms", (play.ended - play.sent) / 1ms},
+                       {"cpu_ms", cpu / 1ms},
+                       {"sent_ms", in_ms(play.sent)},
+                       {"started_ms", in_ms(play.started)},
+                       {"restored_ms", in_ms(play.opened)},
+                       {"ended_ms", in_ms(play.ended)},
+                       {"times_ms", Json::parse(result.stage_times(), nullptr, false)}});
+}
+
+void PlayAccount::add_to(Json& report) const {
+  if (abandoned_ >= 1ms) report["abandoned_ms"] = abandoned_ / 1ms;
+  for (const auto& [first_step, piece] : pieces_) report["pieces"].push_back(piece);
+}
+
+}  // namespace tickrec::rerun

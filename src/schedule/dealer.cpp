@@ -1,0 +1,397 @@
+#include "schedule/dealer.hpp"
+
+#include "os/budget.hpp"
+
+namespace tickrec::schedule {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Progress;
+using protocol::Query;
+
+// It also plans anew with no news, since silence is news too. A young job does so more often.
+constexpr os::Duration kShortestTick = 25ms;
+constexpr os::Duration kLongestTick = 200ms;
+constexpr int kTicksInALifetime = 32;
+// Of the workers that have the job, if no other can be found: until it is given up.
+constexpr os::Duration kFinalSilence = 4s;
+// A segment may itself be what kills its workers, or they may all be overloaded (rule 18).
+constexpr unsigned kMostFailures = 3;
+// A worker that is not known to be there is given only offers.
+constexpr os::Duration kFreshNews = 1s;
+// All plays together may take twice the job's own processor time, and this many seconds.
+constexpr double kSpareCpu = 0.5;
+// The job's own estimate of a step counts as this many seconds of measured ones.
+constexpr double kWeightOfEstimate = 0.05;
+// More workers are probed if free ones would bring the finish down to this part.
+constexpr double kWorthALook = 0.85;
+// For withdrawals to leave, since the process may be about to end.
+constexpr os::Duration kTimeToSend = 1ms;
+
+double seconds(os::Duration time) { return std::chrono::duration<double>(time).count(); }
+
+std::vector<double> speeds_of(const std::vector<WorkerLoad>& free_cores) {
+  std::vector<double> speeds;
+  speeds.reserve(free_cores.size());
+  for (const WorkerLoad& worker : free_cores) speeds.push_back(share_of_a_new_job(worker));
+  return speeds;
+}
+
+}  // namespace
+
+Dealer::Dealer(os::Host& host, Scheduler& scheduler, const Query& query, Job job,
+               WorkerChoice choice)
+    : host_(host),
+      query_(query),
+      job_(std::move(job)),
+      choice_(std::move(choice)),
+      began_(host.loop.now()),
+      changed_(host.loop),
+      course_(job_.segments),
+      scout_(scheduler, choice_, query.urgency(),
+             query.is_cold() || job_.play ? "" : digest_of(query), changed_),
+      failures_(course_.size()),
+      last_response_(began_),
+      tasks_(host.loop) {
+  TICKREC_ASSERT(job_.play || course_.size() == 1);
+}
+
+os::Task<Dealt> Dealer::run() {
+  if (job_.later_starts) tasks_.spawn(await_later_starts());
+  for (;;) {
+    for (size_t play = 0; play < seats_.size() && !whole_play_; ++play) read_news(play);
+    if (whole_play_ || course_.is_complete() || is_refused_) break;
+    has_tried_all_ = false;
+    if (cover_all()) improve();
+    if (!has_hope()) break;
+    const os::Duration age = host_.loop.now() - began_;
+    co_await changed_.wait_for(std::clamp(age / kTicksInALifetime, kShortestTick, kLongestTick));
+  }
+  Dealt dealt;
+  std::vector<size_t> places;  // Of each seat among the plays.
+  for (const Seat& seat : seats_) {
+    places.push_back(dealt.plays.size());
+    if (!seat.was_declined) dealt.plays.push_back(seat.hand->record());
+  }
+  co_await withdraw_all();
+  if (whole_play_) {
+    dealt.whole = std::move(*seats_[*whole_play_].hand->ending()->reply);
+    dealt.whole_play = places[*whole_play_];
+    co_return dealt;
+  }
+  if (!course_.is_complete()) throw Error(error_);
+  dealt.segments = course_.take();
+  for (Course::Finished& segment : dealt.segments) segment.play = places[segment.play];
+  co_return dealt;
+}
+
+os::Task<> Dealer::await_later_starts() {
+  auto starts = co_await os::attempt(job_.later_starts());
+  if (!starts) co_return;  // They only save time.
+  for (const size_t place : *starts) course_.allow_start(place);
+  changed_.notify();
+}
+
+os::Task<> Dealer::withdraw_all() {
+  bool has_any = false;
+  for (const Seat& seat : seats_) {
+    if (seat.hand->is_wanted()) seat.hand->steer(seat.hand->first(), {});
+    has_any = has_any || seat.hand->has_orders_unsent();
+  }
+  if (has_any) co_await os::sleep(host_.loop, kTimeToSend);
+}
+
+// ---- News ----
+
+void Dealer::read_news(size_t play) {
+  Seat& seat = seats_[play];
+  Hand& hand = *seat.hand;
+  std::vector<protocol::PlayedSegment> segments = hand.take_segments();
+  size_t place = hand.next() - segments.size();
+  for (protocol::PlayedSegment& played : segments)
+    course_.finish(place++, {std::move(played), play, hand.first()});
+  if (!hand.ending()) {
+    if (hand.is_starved()) scout_.note_share(hand.worker().address(), hand.share());
+    last_response_ = std::max(last_response_, host_.loop.now() - hand.silence());
+  } else if (std::exchange(seat.counted, nullptr)) {
+    Hand::Ending& ending = *hand.ending();
+    if (ending.reply) return read_reply(play, *ending.reply);
+    read_failure(hand, ending.reply.error(), ending.is_from_worker);
+  }
+}
+
+void Dealer::read_reply(size_t play, const Query::Reply& reply) {
+  Seat& seat = seats_[play];
+  const Hand& hand = *seat.hand;
+  last_response_ = host_.loop.now();
+  if (reply.has_too_busy()) {
+    seat.was_declined = true;
+    WorkerLoad load = reply.too_busy();
+    load.set_address(hand.worker().address());
+    if (has_a_free_core(load)) return scout_.rule_out(load.address());  // It makes no sense.
+    if (seat.is_needed && !std::exchange(has_refreshed_, true)) scout_.refresh(load.address());
+    return scout_.hear(std::move(load));
+  }
+  if (reply.is_cut()) return;
+  if (hand.first() == 0) {
+    whole_play_ = play;
+  } else if (hand.state() != Progress::PLAYING) {
+    course_.distrust_start(hand.first());
+  } else if (hand.next() < hand.end()) {
+    course_.note_failure(hand.next(), hand.first());
+  }
+}
+
+void Dealer::read_failure(const Hand& hand, const Error& error, bool is_from_worker) {
+  const os::Address& worker = hand.worker().address();
+  if (is_refused_ || std::string_view(error.what()).ends_with(kQueryDropped)) return;
+  const bool lacks_build = is_from_worker && error.cause() == Cause::kNotFound &&
+                           query_.body().empty() && query_.params().contains("build");
+  if (is_from_worker && !lacks_build && !is_workers_own(error)) {
+    if (hand.first() > 0 && error.cause() != Cause::kDenied)
+      return course_.distrust_start(hand.first());
+    is_refused_ = true;
+  }
+  if (!lacks_build && hand.next() < hand.end()) ++failures_[hand.next()];
+  if (!scout_.has_ruled_any_out() || lacks_build || is_refused_) error_ = error;
+  if (is_from_worker) return scout_.rule_out(worker);
+  scout_.forget(worker);
+}
+
+// A worker that is up and has declined is an answer, which is not held back for one that is down.
+bool Dealer::has_hope() const {
+  const os::Time now = host_.loop.now();
+  if (now >= began_ + choice_.timeout) return false;
+  const auto is_heard = [](const Hand& hand) {
+    return hand.is_wanted() && hand.silence() < kFinalSilence;
+  };
+  if (!has_tried_all_ || !workers_where(is_heard).empty()) return true;
+  if (!choice_.waits || scout_.has_ruled_any_out()) return false;
+  return !workers_where(&Hand::is_wanted).empty() ||
+         (std::ranges::max(failures_) < kMostFailures && now < last_response_ + kWorkerReturn);
+}
+
+// ---- Estimates ----
+
+double Dealer::time_for_a_step() const {
+  const double estimate = seconds(job_.time_for_a_step);
+  if (estimate == 0) return 0;
+  double cpu = kWeightOfEstimate;
+  double steps = kWeightOfEstimate / estimate;
+  for (const Seat& seat : seats_) {
+    if (seat.hand->cpu_of_steps() == 0) continue;
+    cpu += seat.hand->cpu_of_steps();
+    steps += static_cast<double>(seat.hand->steps());
+  }
+  return cpu / steps;
+}
+
+uint64_t Dealer::steps_between(size_t first, size_t end) const {
+  uint64_t steps = 0;
+  for (size_t place = first; place < end; ++place) steps += course_[place].steps;
+  return steps;
+}
+
+os::Duration Dealer::work_of(size_t first, size_t end) const {
+  const std::chrono::duration<double> steps(time_for_a_step() *
+                                            static_cast<double>(steps_between(first, end)));
+  return course_[first].time_to_open + std::chrono::duration_cast<os::Duration>(steps);
+}
+
+Dealer::Table Dealer::table() {
+  const double step = time_for_a_step();
+  Table table;
+  double own_cpu = 0;
+  for (size_t place = 0; place < course_.size(); ++place) {
+    const Segment& segment = course_[place];
+    table.legs.push_back({.work = step * static_cast<double>(segment.steps),
+                          .opening = seconds(segment.time_to_open),
+                          .preparing = seconds(segment.time_to_prepare),
+                          .can_start = course_.can_start(place),
+                          .is_finished = course_.is_finished(place),
+                          .may_hedge = query_.urgency() == Query::PERSON});
+    own_cpu += table.legs.back().work + table.legs.back().preparing;
+  }
+  for (Seat& seat : seats_) {
+    if (seat.was_declined) continue;
+    Hand& hand = *seat.hand;
+    Leg& first = table.legs[hand.first()];
+    // If a hedge is as slow for no fault of its worker, a further one would be too.
+    if (seat.is_a_hedge && hand.is_wanted() && !hand.is_lost() && !hand.is_starved())
+      first.may_hedge = false;
+    double preparing = 0;
+    for (size_t place = hand.first(); place < hand.limit(); ++place)
+      preparing += table.legs[place].preparing;
+    const double opening = hand.opening(seconds(course_[hand.first()].time_to_open) + preparing);
+    first.opening = std::max(first.opening, opening - preparing);
+    table.cpu_left -= hand.cpu();
+    if (hand.is_wanted() && !first.can_start) hand.steer(hand.first(), {});
+    if (!hand.is_wanted() || hand.is_lost()) continue;
+    table.runners.push_back(hand.as_runner(opening, table.legs[hand.next()],
+                                           steps_between(hand.first(), hand.next()), step));
+    table.seats.push_back(&seat);
+  }
+  table.cpu_left += 2 * (own_cpu + table.legs[0].opening) + kSpareCpu;
+  return table;
+}
+
+std::set<os::Address> Dealer::workers_where(const std::function<bool(const Hand&)>& is_so) const {
+  std::set<os::Address> workers;
+  for (const Seat& seat : seats_) {
+    if (is_so(*seat.hand)) workers.insert(seat.hand->worker().address());
+  }
+  return workers;
+}
+
+// ---- Dealing ----
+
+bool Dealer::cover_all() {
+  Table now = table();
+  for (size_t place = 0; place < course_.size(); ++place) {
+    const auto reaches = [&](const Runner& runner) { return now.can_reach(runner, place); };
+    if (course_.is_finished(place) || std::ranges::any_of(now.runners, reaches)) continue;
+    if (!cover(now, place)) return false;
+    now = table();
+  }
+  return true;
+}
+
+// A silent worker keeps its play, and may yet answer first.
+bool Dealer::cover(const Table& table, size_t uncovered) {
+  const auto has_lost_it = [&](const Hand& hand) {
+    return hand.is_lost() && hand.next() <= uncovered && uncovered < hand.end();
+  };
+  has_tried_all_ = failures_[uncovered] + workers_where(has_lost_it).size() >= kMostFailures;
+  if (has_tried_all_ || scout_.is_refreshing()) return false;
+  const std::set<os::Address> lost = workers_where(&Hand::is_lost);
+  std::vector<WorkerLoad> workers = scout_.known(kFreshNews);
+  std::erase_if(workers, [&](const WorkerLoad& worker) { return lost.contains(worker.address()); });
+  if (workers.empty()) {
+    scout_.find_any(lost);
+    has_tried_all_ = scout_.has_found_none();
+    return false;
+  }
+  last_response_ = host_.loop.now();
+
+  // A worker of 0.3.0 can only play everything.
+  const bool can_skip = std::ranges::any_of(workers, &WorkerLoad::plays_segments);
+  const size_t first = can_skip ? table.start_for(uncovered) : 0;
+  if (first > 0) std::erase_if(workers, std::not_fn(&WorkerLoad::plays_segments));
+  size_t end = uncovered + 1;
+  const auto is_taken = [&](size_t place) {
+    return course_.is_finished(place) ||
+           std::ranges::count(table.runners, place, &Runner::next) > 0;
+  };
+  while (end < course_.size() && !is_taken(end)) ++end;
+
+  const os::Duration work = work_of(first, end);
+  const auto part_for = [&](const WorkerLoad& worker) {
+    if (worker.has_equal_job()) return 0.0;
+    return worker.address() == choice_.favourite ? choice_.favourites_work : 1;
+  };
+  const WorkerLoad& best = *std::ranges::min_element(workers, {}, [&](const WorkerLoad& worker) {
+    const auto own = std::chrono::duration_cast<os::Duration>(work * part_for(worker));
+    return std::pair(worker.has_equal_job() ? own : expected_cost(worker, own),
+                     worker.address() != choice_.favourite);
+  });
+  const bool stays = part_for(best) < 1 || !best.plays_segments() || !is_cheap_to_send(query_);
+  // Others may have chosen the same free core since.
+  const bool is_an_offer = !stays && workers.size() > 1 && has_a_free_core(best);
+  Seat& seat = start(best, first, end, is_an_offer);
+  seat.is_needed = true;
+  seat.stays = stays;
+  return true;
+}
+
+std::vector<WorkerLoad> Dealer::free_cores(std::vector<WorkerLoad> workers, size_t most) const {
+  const std::set<os::Address> lost = workers_where(&Hand::is_lost);
+  std::vector<WorkerLoad> cores;
+  for (WorkerLoad& worker : workers) {
+    if (!worker.plays_segments() || lost.contains(worker.address())) continue;
+    for (size_t count = 0; count < most && has_a_free_core(worker); ++count) {
+      cores.push_back(worker);
+      add_job(worker, {});
+    }
+  }
+  std::ranges::stable_sort(cores, std::greater(), [](const WorkerLoad& worker) {
+    return std::pair(share_of_a_new_job(worker), -static_cast<int64_t>(worker.jobs_ahead()));
+  });
+  if (cores.size() > most) cores.resize(most);
+  return cores;
+}
+
+void Dealer::improve() {
+  Table now = table();
+  // With one play allowed there is one segment, so that a second can only race or replace it.
+  const size_t most_plays = std::max<size_t>(std::min(job_.most_plays, 2 * course_.size()), 2);
+  const bool may_add = std::ranges::none_of(now.seats, &Seat::stays);
+  const size_t room = may_add ? most_plays - std::min(most_plays, now.runners.size()) : 0;
+  std::vector<WorkerLoad> cores = free_cores(scout_.known(), room);
+  now.free_cores = speeds_of(cores);
+  const Plan plan = plan_for(now);
+  for (size_t place = 0; place < plan.new_plays.size(); ++place) {
+    const Plan::NewPlay& play = plan.new_plays[place];
+    if (play.is_a_hedge && !host_.budget.take_hedge()) continue;
+    start(cores[place], play.first, play.end, true).is_a_hedge = play.is_a_hedge;
+  }
+  steer(now, plan);
+
+  if (room == 0 || query_.urgency() != Query::PERSON) return;
+  std::vector<WorkerLoad> prospects = scout_.prospects(workers_where(&Hand::is_wanted));
+  if (prospects.empty()) return;
+  for (WorkerLoad hoped : prospects) {
+    hoped.set_jobs_ahead(0);
+    now.free_cores.push_back(share_of_a_new_job(hoped));
+  }
+  std::ranges::sort(now.free_cores, std::greater());
+  now.free_cores.resize(std::min(now.free_cores.size(), room));
+  if (plan_for(now).finish < plan.finish * kWorthALook) scout_.look_at(std::move(prospects));
+}
+
+void Dealer::steer(const Table& table, const Plan& plan) {
+  for (size_t runner = 0; runner < table.runners.size(); ++runner) {
+    Hand& hand = *table.seats[runner]->hand;
+    const auto has_taken_over = [&](size_t place) {
+      if (course_.is_finished(place)) return true;
+      if (plan.players[place] >= table.runners.size()) return false;
+      const Hand& other = *table.seats[plan.players[place]]->hand;
+      if (other.state() == Progress::PLAYING) return true;
+      // One from the first segment needs nothing that this one has.
+      return other.has_reported() &&
+             (hand.state() == Progress::WAITING || (hand.is_starved() && other.first() == 0));
+    };
+    size_t end = hand.next();
+    for (size_t place = hand.next(); place < hand.limit(); ++place) {
+      if (plan.players[place] == runner) end = place + 1;
+    }
+    // It goes on through what others have finished only if it has to.
+    for (size_t place = end; place < hand.end(); ++place) {
+      if (!table.can_reach(table.runners[runner], place)) break;
+      if (course_.is_finished(place)) continue;
+      if (has_taken_over(place)) break;
+      end = place + 1;
+    }
+    if (end == hand.next()) end = hand.first();
+    hand.steer(end, work_of(hand.first(), end));
+  }
+}
+
+Dealer::Seat& Dealer::start(const WorkerLoad& worker, size_t first, size_t end, bool is_an_offer) {
+  const size_t meant_end = first == 0 ? course_.size() : end;
+  size_t limit = meant_end;
+  while (limit < course_.size() && course_[limit].time_to_prepare == 0s) ++limit;
+  Hand::Terms terms{.worker = worker,
+                    .first = first,
+                    .end = worker.plays_segments() ? end : limit,
+                    .limit = limit,
+                    .work = work_of(first, end),
+                    .is_an_offer = is_an_offer,
+                    .age = host_.loop.now() - began_,
+                    .play = job_.play ? job_.play(first, meant_end) : ""};
+  std::shared_ptr<void> counted = scout_.count(worker.address(), terms.work);
+  return seats_.emplace_back(
+      std::make_unique<Hand>(host_, query_, std::move(terms), began_ + choice_.timeout, changed_),
+      std::move(counted));
+}
+
+}  // namespace tickrec::schedule

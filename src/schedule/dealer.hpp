@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+
+#include "schedule/hand.hpp"
+#include "schedule/scout.hpp"
+
+namespace tickrec::schedule {
+
+// One Scheduler::deal(). At each piece of news it plans anew, and keeps rules 42 and 43:
+// - A segment that no play can reach is dealt to the best worker, and waits in its line if need be.
+// - Any other play is an offer, which only a free core takes. So a full fleet splits nothing.
+// - A play is cut only for another that has its world, or for any if it has yet to begin.
+// - A finished segment is played again only on the way to one at which no play can start.
+class Dealer {
+ public:
+  // The references must outlive it.
+  Dealer(os::Host& host, Scheduler& scheduler, const protocol::Query& query, Job job,
+         WorkerChoice choice);
+
+  os::Task<Dealt> run();
+
+ private:
+  struct Seat {
+    std::unique_ptr<Hand> hand;
+    std::shared_ptr<void> counted;  // Against its worker, until its ending has been read.
+    bool is_needed = false;         // No other play could reach its segments.
+    bool is_a_hedge = false;
+    bool stays = false;  // Its worker has what others lack, or cannot be steered.
+    bool was_declined = false;
+  };
+  // A situation, and the seat of each of its runners.
+  struct Table : Situation {
+    std::vector<Seat*> seats;
+  };
+
+  void read_news(size_t play);
+  void read_reply(size_t play, const protocol::Query::Reply& reply);
+  void read_failure(const Hand& hand, const Error& error, bool is_from_worker);
+  bool has_hope() const;
+
+  double time_for_a_step() const;
+  uint64_t steps_between(size_t first, size_t end) const;
+  os::Duration work_of(size_t first, size_t end) const;
+  Table table();
+  std::set<os::Address> workers_where(const std::function<bool(const Hand&)>& is_so) const;
+
+  // False if some segment still has no play that can reach it.
+  bool cover_all();
+  bool cover(const Table& table, size_t uncovered);
+  void improve();
+  std::vector<WorkerLoad> free_cores(std::vector<WorkerLoad> workers, size_t most) const;
+  void steer(const Table& table, const Plan& plan);
+  Seat& start(const WorkerLoad& worker, size_t first, size_t end, bool is_an_offer);
+  os::Task<> await_later_starts();
+  os::Task<> withdraw_all();
+
+  os::Host& host_;
+  const protocol::Query& query_;
+  const Job job_;
+  const WorkerChoice choice_;
+  const os::Time began_;
+  os::Signal changed_;
+  Course course_;
+  Scout scout_;
+  std::deque<Seat> seats_;
+  std::vector<unsigned> failures_;  // Of workers, at each segment.
+  os::Time last_response_;
+  bool has_tried_all_ = false;
+  std::optional<size_t> whole_play_;
+  bool has_refreshed_ = false;
+  bool is_refused_ = false;
+  Error error_{Cause::kUnavailable, "no worker answered"};
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::schedule

@@ -1,0 +1,57 @@
+// Prints what the scheduler makes of several kinds of traffic, in simulated time. Arguments
+// name the rows that are wanted.
+#include <fmt/format.h>
+
+#include "plays/presses.hpp"
+
+namespace {
+
+using namespace std::chrono_literals;
+using namespace tickrec::plays;
+
+constexpr uint64_t kSeeds = 3;
+
+void show_figures(std::string_view name, Traffic traffic) {
+  Figures all;
+  for (traffic.seed = 1; traffic.seed <= kSeeds; ++traffic.seed) {
+    const Figures one = run(traffic);
+    for (auto times : {&Figures::ordinary, &Figures::in_burst, &Figures::patched, &Figures::cpu}) {
+      (all.*times).insert((all.*times).end(), (one.*times).begin(), (one.*times).end());
+      std::ranges::sort(all.*times);
+    }
+    for (auto mean :
+         {&Figures::plays, &Figures::packets, &Figures::first_contacts, &Figures::workers_cpu})
+      all.*mean += one.*mean / kSeeds;
+  }
+  const std::vector<double>& times = traffic.burst > 0 ? all.in_burst : all.ordinary;
+  fmt::print("{:<24}{:7.2f}{:7.2f}{:7.2f}{:9.2f}{:7.2f}{:7.2f}{:7.1f}{:9.0f}{:10.1f}\n", name,
+             quantile(times, 0.5), quantile(times, 0.9), quantile(times, 0.99),
+             quantile(all.patched, 0.99), quantile(all.cpu, 0.5), all.workers_cpu, all.plays,
+             all.packets, all.first_contacts);
+}
+
+}  // namespace
+
+int main(int count, char** words) {
+  const std::vector<std::string_view> chosen(words + 1, words + count);
+  const auto show = [&](std::string_view name, const Traffic& traffic) {
+    if (chosen.empty() || std::ranges::count(chosen, name) > 0) show_figures(name, traffic);
+  };
+  const Window heavy{.segments = 8, .steps_in_a_segment = 112, .step = 5200us, .opening = 250ms};
+  const Window light{.steps_in_a_segment = 225};
+  fmt::print("{:<24}{:>7}{:>7}{:>7}{:>9}{:>7}{:>7}{:>7}{:>9}{:>10}\n", "seconds", "median", "90%",
+             "99%", "patched", "CPU", "/least", "plays", "packets", "contacts");
+  show("ordinary", {.length = 30s});
+  show("ordinary-unharmed", {.length = 30s, .starved = 0, .frozen = 0});
+  show("fifth-starved", {.length = 30s, .starved = 0.2});
+  show("no-points", {.length = 30s, .without_points = 1});
+  show("burst", {.length = 5s, .burst = 500});
+  show("burst-unharmed", {.length = 5s, .burst = 500, .starved = 0, .frozen = 0});
+  show("burst-prompt-points",
+       {.length = 5s, .burst = 500, .with_late_points = 0, .without_points = 0});
+  show("burst-no-points", {.length = 5s, .burst = 500, .without_points = 1});
+  show("burst-unpatched", {.length = 5s, .burst = 500, .patched = 0});
+  show("heavy-on-100", {.machines = 100, .window = heavy, .presses_in_a_second = 1, .length = 60s});
+  show("spike-on-100",
+       {.machines = 100, .window = light, .presses_in_a_second = 1, .burst = 150, .patched = 0});
+}
