@@ -1,1 +1,2 @@
-tickrec_library(protocol FOLDERS lookup LINKS tickrec_format tickrec_os TEST_LINKS tickrec_sim)
+tickrec_library(protocol FOLDERS lookup remaking
+  LINKS tickrec_format tickrec_os TEST_LINKS tickrec_sim)

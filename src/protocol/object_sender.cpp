@@ -7,6 +7,8 @@
 #include <unordered_map>
 
 #include "base/limits.hpp"
+#include "base/log.hpp"
+#include "os/scope.hpp"
 #include "os/signal.hpp"
 #include "protocol/press_lock.hpp"
 #include "protocol/rpc.hpp"
@@ -42,6 +44,9 @@ bool may_wait_for_sync(const Store& request) { return request.awaits_sync(); }
 
 const auto& pieces_of(const Store& request) { return request.pieces(); }
 const auto& pieces_of(const Keep& request) { return request.hold().pieces(); }
+
+const auto& session_of(const Store& request) { return request.session(); }
+const auto& session_of(const Keep& request) { return request.hold().session(); }
 
 using Sizes = std::unordered_map<ObjectId, size_t>;
 
@@ -127,6 +132,84 @@ class ObjectSender::Claim {
   size_t bytes_ = 0;
 };
 
+// The keys that one delivery leaves to its recorder to make. The build goes first, and then the
+// rest while they are being made.
+class ObjectSender::Making {
+ public:
+  template <typename Request>
+  Making(ObjectSender& sender, os::Address to, const Request& request, KeysToMake keys,
+         Urgency urgency)
+      : sender_(sender), to_(std::move(to)), keys_(std::move(keys)), call_(sender.host_.loop) {
+    if (keys_.empty()) return;
+    remake_ = keys_.request(session_of(request));
+    remake_.set_is_awaited(urgency == Urgency::kAwaited);
+    for (const format::Piece& piece : pieces_of(request)) {
+      if (piece.kind() == format::Piece::BUILD)
+        build_.insert(piece.objects().begin(), piece.objects().end());
+    }
+  }
+
+  bool is_over() const { return keys_.empty(); }
+  bool holds_back(const Bytes& id) const {
+    return !is_over() && (is_asked() ? keys_.has(id) : !build_.contains(id));
+  }
+  void ask_once_it_has_the_build(const KeysToMake::Ids& missing) {
+    if (is_over() || is_asked() || missing.empty() ||
+        std::ranges::any_of(missing, [this](const Bytes& id) { return build_.contains(id); }))
+      return;
+    const os::Duration patience = keys_.patience(remake_.session());
+    deadline_ = sender_.host_.loop.now() + patience;
+    call_.add(true, sender_.remake(to_, std::move(remake_), kTimeout + patience));
+  }
+  // After this nothing is held back. A recorder that is late goes on, beside the sending.
+  os::Task<> finish() {
+    co_await call_.next(deadline_);
+    keys_ = {};
+  }
+
+ private:
+  bool is_asked() const { return deadline_ != os::kNever; }
+
+  ObjectSender& sender_;
+  const os::Address to_;
+  KeysToMake keys_;
+  Remake remake_;
+  std::set<Bytes> build_;
+  os::Time deadline_ = os::kNever;
+  os::Group<bool, bool> call_;
+};
+
+template <typename Request>
+os::Task<KeysToMake> ObjectSender::keys_to_make(const Request& request,
+                                                const typename Request::Reply& reply) {
+  KeysToMake keys;
+  const format::SessionInfo& session = session_of(request);
+  if (!reply.remakes() || !would_have_made(session, session.world_bytes())) co_return keys;
+  for (const format::Piece& piece : pieces_of(request)) {
+    if (!KeysToMake::may_be_in(piece, reply.missing())) continue;
+    std::vector<ObjectId> root(1, ObjectId(piece.objects(0)));
+    const std::vector<Bytes> manifest = co_await source_(std::move(root));
+    if (!manifest.front().empty()) keys.add(piece, manifest.front(), reply.missing());
+  }
+  co_return would_have_made(session, keys.bytes()) ? keys : KeysToMake();
+}
+
+os::Task<bool> ObjectSender::remake(os::Address to, Remake request, os::Duration timeout) {
+  request.set_session_key(session_key_);
+  auto reply = co_await os::attempt(call(host_, to, request, timeout));
+  if (!reply) log::debug("step 0 was not made again", "recorder", to, "why", reply.error().what());
+  if (reply && reply->differs() && !std::exchange(has_recipe_failed_, true))
+    log::info("the game does not make this world again, so it is sent; see 'tickrec doctor'");
+  co_return reply && !reply->differs();
+}
+
+os::Task<> ObjectSender::prepare(os::Address to, Store request, os::Duration timeout) {
+  request.set_session_key(session_key_);
+  const Store::Reply reply = co_await send(to, request);
+  const KeysToMake keys = co_await keys_to_make(request, reply);
+  if (!keys.empty()) co_await remake(to, keys.request(request.session()), timeout);
+}
+
 std::shared_ptr<ObjectSender::Traffic> ObjectSender::traffic_to(const os::Address& recorder) {
   std::erase_if(traffic_, [](const auto& known) { return known.second.expired(); });
   std::shared_ptr<Traffic> traffic = traffic_[recorder].lock();
@@ -188,12 +271,23 @@ os::Task<typename Request::Reply> ObjectSender::converse(os::Address to, Request
   Sizes sendable = guess_sizes(request);
   const size_t bytes = total_of(reply.missing(), sendable);
   if (may_borrow && bytes >= kLargeBytes) pacer_.probe();
-  const auto can_send = [&](const Bytes& id) { return sendable.contains(ObjectId(id)); };
+  KeysToMake keys = co_await keys_to_make(request, reply);
+  Making making(*this, to, request, std::move(keys), urgency);
+  const auto can_send = [&](const Bytes& id) {
+    return sendable.contains(ObjectId(id)) && !making.holds_back(id);
+  };
   os::Duration pause_left = urgency == Urgency::kAwaited ? os::Duration() : longest_pause(bytes);
   const bool can_wait = urgency >= Urgency::kExtra && bytes >= kLargeBytes;
   const os::Time pauses_end = host_.loop.now() + kOldestToPause;
   for (int setbacks = 0; setbacks < kMaxSetbacks;) {
-    if (std::ranges::none_of(reply.missing(), can_send)) co_return reply;
+    making.ask_once_it_has_the_build(reply.missing());
+    if (std::ranges::none_of(reply.missing(), can_send)) {
+      if (reply.missing().empty() || making.is_over()) co_return reply;
+      co_await making.finish();
+      asked_at = traffic->landings;
+      reply = co_await send(to, request);
+      continue;
+    }
     if (on_progress && bytes > 0)
       on_progress(1 - static_cast<double>(total_of(reply.missing(), sendable)) / bytes);
     const os::Duration pause =

@@ -10,6 +10,7 @@
 #include "os/host.hpp"
 #include "protocol/pacer.hpp"
 #include "protocol/recorder.pb.h"
+#include "protocol/remaking/keys_to_make.hpp"
 
 namespace tickrec::protocol {
 
@@ -39,6 +40,19 @@ class ObjectSender {
   os::Task<Keep::Reply> deliver(os::Address to, Keep request, Urgency urgency = Urgency::kAwaited,
                                 OnProgress on_progress = nullptr);
 
+  // From now on, a recorder that can make keys of step 0 is asked to, if that costs less than
+  // sending them (rule 44). They are sent all the same if it fails, or takes long.
+  void let_keys_be_made(MakingCosts costs) { making_costs_ = costs; }
+  bool would_have_made(const format::SessionInfo& session, uint64_t key_bytes) const {
+    return !has_recipe_failed_ && making_costs_.favour_making(session, key_bytes);
+  }
+  // Has the recorder make such keys for `request` in its idle time, and sends none.
+  os::Task<> prepare(os::Address to, Store request, os::Duration timeout);
+  // Whether it has worked.
+  os::Task<bool> remake(os::Address to, Remake request, os::Duration timeout);
+  // Some recorder's machine has made another world, so no more are asked.
+  bool has_recipe_failed() const { return has_recipe_failed_; }
+
   os::Host& host() const { return host_; }
   Pacer& pacer() { return pacer_; }
   // How many messages have brought a recorder objects of a stream or of a press that it lacked.
@@ -47,6 +61,7 @@ class ObjectSender {
  private:
   struct Traffic;
   class Claim;
+  class Making;
   std::shared_ptr<Traffic> traffic_to(const os::Address& recorder);
   bool has_gone_anywhere(const ObjectId& id) const;
   void put_in_order(google::protobuf::RepeatedPtrField<Bytes>& missing, Urgency urgency) const;
@@ -54,12 +69,16 @@ class ObjectSender {
   os::Task<typename Request::Reply> converse(os::Address to, Request request, Urgency urgency,
                                              OnProgress on_progress);
   template <typename Request>
+  os::Task<KeysToMake> keys_to_make(const Request& request, const typename Request::Reply& reply);
+  template <typename Request>
   os::Task<typename Request::Reply> send(os::Address to, Request& request);
 
   os::Host& host_;
   ObjectSource source_;
   Bytes session_key_;
   Pacer pacer_;
+  MakingCosts making_costs_;
+  bool has_recipe_failed_ = false;
   uint64_t progress_ = 0;
   std::map<os::Address, std::weak_ptr<Traffic>> traffic_;
 };

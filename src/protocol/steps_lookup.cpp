@@ -65,6 +65,7 @@ class Listing {
   }
 
   LocateSteps::Reply reply;
+  std::string last_failure;
 
  private:
   bool has(StepRange steps) const {
@@ -98,7 +99,10 @@ os::Task<Listing> ask_recorders(os::Host& host, const Match& session, const Loca
                                                         : kStragglerTime;
   os::Time deadline = os::kNever;
   while (auto finished = co_await calls.next(deadline)) {
-    if (!finished->outcome) continue;
+    if (!finished->outcome) {
+      listing.last_failure = fmt::format(" ({})", finished->outcome.error().what());
+      continue;
+    }
     --silent;
     listing.add(finished->key, std::move(*finished->outcome));
     if (deadline == os::kNever && listing.is_whole()) deadline = host.loop.now() + patience;
@@ -139,7 +143,8 @@ os::Task<LocateSteps::Reply> look_up_steps(Seeds& seeds, Findings found, LocateS
     listing = co_await ask_recorders(host, found.matches(0), request, lane);
   if (!listing.reply.has_session()) {
     fail(Cause::kUnavailable,
-         "session {} is unreachable: none of its recorders answers; see 'tickrec status'", id);
+         "session {} is unreachable: none of its recorders answers{}; see 'tickrec status'", id,
+         listing.last_failure);
   }
   // Steps are stored on `copies` machines, so fewer silent ones hide only what others have evicted.
   const unsigned silent = surveyed ? silent_in(*surveyed, seeds.copies()) : seeds.copies();

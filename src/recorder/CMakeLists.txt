@@ -1,2 +1,2 @@
-tickrec_library(recorder FOLDERS directory disk member repair store
-  LINKS tickrec_ledger tickrec_schedule TEST_LINKS tickrec_sim)
+tickrec_library(recorder FOLDERS directory disk member remaking repair store
+  LINKS tickrec_capture tickrec_ledger tickrec_schedule TEST_LINKS tickrec_sim)

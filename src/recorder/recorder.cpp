@@ -106,6 +106,7 @@ class Recorder::Service {
     auto& counters = *usage.mutable_counters();
     counters["received_bytes"] = received_bytes_;
     counters["served_bytes"] = served_bytes_;
+    counters["made_bytes"] = remaker_->made_bytes();
     counters["scrubbed_bytes"] = scrubber_->scrubbed_bytes();
     counters["copied_holds"] = repairer_->copied_holds();
     for (const Caller& caller : gatekeeper_.expiring_within(protocol::kExpiryNotice)) {
@@ -186,13 +187,15 @@ class Recorder::Service {
                            return ledger::is_stranger(member_->keepers(), load);
                          }});
     member_->start();
+    remaker_.emplace(host_, *store_, info_);
     borrower_.emplace(host_, *store_, *directory_);
     bin_thinner_.emplace(host_, *store_, info_, *directory_, options_.copies);
     enroller_.emplace(host_.loop, *store_, *member_, [this] {
       return reporters_->gateways().empty() || reporters_->all_failing();
     });
     start_fetcher_.emplace(host_, *store_, info_, *directory_);
-    repairer_.emplace(host_, *store_, info_, reporters_->gateways(), *directory_, options_.copies);
+    repairer_.emplace(host_, *store_, info_, reporters_->gateways(), *directory_, *remaker_,
+                      options_.copies);
     gatewayless_repair_.emplace(host_, *store_, info_, *directory_, *repairer_, options_.copies,
                                 std::bind_front(&Service::count_holds, this));
     opened_.notify();
@@ -242,6 +245,7 @@ class Recorder::Service {
         });
     route(kAnyone, &Service::store);
     route(kAnyone, &Service::keep);
+    route(kAnyone, &Service::remake);
     route(kAnyone, &Service::append);
     route(kAnyone, &Service::fetch);
     route(kAnyone, &Service::pieces);
@@ -307,6 +311,7 @@ class Recorder::Service {
     gatekeeper_.require_good(caller, protocol::Gatekeeper::Call::kMayBringTheTime);
     Reply reply = co_await answering;
     if constexpr (requires { reply.recorder(); }) *reply.mutable_recorder() = info_;
+    if constexpr (requires { reply.remakes(); }) reply.set_remakes(remaker_->worker().is_there());
     if constexpr (requires { reply.boot(); }) reply.set_boot(boot_ + store_->volume.lost_objects());
     co_return reply;
   }
@@ -331,6 +336,7 @@ class Recorder::Service {
     if (member_->admission().is_needed()) co_await member_->admission().settle();
     receive(request);
     directory_->note_stream(request);
+    remaker_->note_stream(request);
     const SessionId session(request.session().id());
     const bool borrow = request.borrow();
     const bool awaits_sync = request.awaits_sync();
@@ -350,6 +356,7 @@ class Recorder::Service {
     const StoredSession* stored = store_->history.find(session);
     reply.set_lacks_build(stored == nullptr || !stored->has_build());
     *reply.mutable_disk() = store_->volume.health().syncs().speed();
+    reply.set_rooms_are_short(remaker_->are_rooms_short());
     reply.set_tight(store_->reclaimer.is_tight());
     reply.set_lacks_base(reply.tight() &&
                          (stored == nullptr || stored->shelf(format::Piece::BASE).empty()));
@@ -386,6 +393,11 @@ class Recorder::Service {
       start_fetcher_->follow(session, hold);
     if (borrow) borrower_->borrow(session, to_ids<ObjectId>(reply.missing()));
     co_return reply;
+  }
+
+  Answer<protocol::Remake> remake(Caller caller, protocol::Remake request) {
+    receive(request);
+    co_return co_await remaker_->answer(std::move(caller), std::move(request));
   }
 
   // What is already in memory would otherwise be confirmed without a look at the disk.
@@ -450,6 +462,8 @@ class Recorder::Service {
     const SessionId session(request.session());
     caller.require_writer_of(session, protocol::kReaders);
     require_session_key(caller, session, request.session_key());
+    if (caller.role != protocol::Role::kRoom)
+      co_await remaker_->make_first_base(session, format::to_range(request.steps()));
     protocol::ListPieces::Reply reply =
         list_pieces(*store_, session, format::to_range(request.steps()));
     reply.set_streaming(directory_->is_streaming(session));
@@ -502,6 +516,7 @@ class Recorder::Service {
   }
 
   Answer<protocol::Enlist> enlist(Caller, protocol::Enlist request) {
+    if (request.load().machine() == options_.machine) remaker_->worker().note(request.load());
     co_await member_->revocations().catch_up();
     protocol::Enlist::Reply reply = workers_.exchange(request);
     reply.mutable_revoked_tokens()->Add(gatekeeper_.revoked().begin(), gatekeeper_.revoked().end());
@@ -605,6 +620,7 @@ class Recorder::Service {
   std::optional<Member> member_;
   std::optional<KeepersNote> keepers_note_;
   google::protobuf::RepeatedPtrField<Bytes> diverged_builds_;  // As a gateway last said.
+  std::optional<Remaker> remaker_;
   std::optional<Borrower> borrower_;
   std::optional<BinThinner> bin_thinner_;
   std::optional<Enroller> enroller_;

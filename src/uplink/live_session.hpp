@@ -18,6 +18,14 @@ struct LiveSession {
   bool ended = false;    // The room is over, and all its steps and presses have been read.
   bool closing = false;  // Its clients have sent all that they will, too.
 
+  // What this uplink has learnt of the session's recipe. See FirstBase.
+  struct Recipe {
+    bool is_pressed = false;    // A mark needs the first base anyway.
+    bool has_worked = false;    // On another machine.
+    std::weak_ptr<bool> trial;  // While a recorder is finding that out.
+  } recipe;
+  os::Time opened = host.loop.now();
+
   // In the spool of a copy that was made for a waiting press. Its room may live on, with an uplink
   // that has its own account to give.
   static constexpr std::string_view kCopiedLiveKey = "copied live";

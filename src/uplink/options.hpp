@@ -54,6 +54,9 @@ struct UplinkOptions {
   uint64_t checkpoint_buffer_bytes = 32 * limits::kMiB;  // On top of two worlds.
   uint64_t log_buffer_bytes = 256 * limits::kMiB;
   uint32_t spool_slots = 1 << 18;  // One for each piece, object and unfinished mark.
+  // By this a room weighs sending keys of step 0 against having them made. One copy costs a small
+  // machine 9 ns a byte at each end, and a room sends three from one core.
+  os::Duration time_per_sent_byte = std::chrono::nanoseconds(27);
 
   // How long to keep a session in memory after its room has ended.
   os::Duration linger = std::chrono::minutes(15);

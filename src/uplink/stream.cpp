@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "base/log.hpp"
 
@@ -11,8 +12,8 @@ namespace {
 using namespace std::chrono_literals;
 
 // The order of sending. A recorder can use a log only when it has the build and a base.
-constexpr std::array kStreamed{format::Piece::BUILD, format::Piece::BASE, format::Piece::LOG,
-                               format::Piece::REPORT};
+constexpr std::array kStreamed{format::Piece::BUILD, format::Piece::RECIPE, format::Piece::BASE,
+                               format::Piece::LOG, format::Piece::REPORT};
 // A batch that fails is sent again whole, and a new run of the log waits behind it.
 constexpr uint64_t kBatchBytes = 512 * limits::kKiB;
 constexpr uint64_t kAttachedBytes = 64 * limits::kKiB;
@@ -45,6 +46,7 @@ Stream::Stream(LiveSession& session, History& history, protocol::ObjectSender& o
       recorder_(std::move(recorder)),
       replacement_(replacement),
       changed_(changed),
+      first_base_(session, history, object_sender),
       task_(session.loop()) {
   task_.spawn(run());
 }
@@ -84,7 +86,7 @@ os::Task<> Stream::run() {
     if (session_.ended && batch.complete && !reply->has_synced() && !drained())
       co_await history_.grew().wait_for(kSyncPollInterval);
     const os::Time heartbeat = session_.now() + kHeartbeat;
-    while (drained() && !troubled_ && session_.now() < heartbeat)
+    while (is_idle() && !troubled_ && session_.now() < heartbeat)
       co_await history_.grew().wait_until(heartbeat);
   }
 }
@@ -103,8 +105,9 @@ Stream::Batch Stream::next_batch() {
   if (const std::optional<StepRange> log = history_.unbroken_log())
     batch.request.set_press_base(history_.start_for(session_.window_start(log->last)).number());
   for (const Kind kind : kStreamed) {
+    if (kind != format::Piece::BUILD && first_base_.awaits_first_reply()) return batch;
     for (const auto& [number, entry] : resident) {
-      if (entry.kind() != kind || has_taken(entry)) continue;
+      if (entry.kind() != kind || !lacks(entry)) continue;
       if (batch.bytes >= kBatchBytes || batch.entries.size() >= kBatchPieces) return batch;
       *batch.request.add_pieces() = entry.piece;
       batch.entries.push_back(number);
@@ -178,6 +181,7 @@ void Stream::note_stored(const protocol::Store::Reply& reply,
   tight_ = reply.tight();
   disk_ = reply.disk();
   offer_bases_if_due(reply.lacks_base());
+  first_base_.hear(reply, address, std::bind_front(&Stream::has_taken, this));
 }
 
 void Stream::note_passed_over(const protocol::Store::Reply& reply,
@@ -223,16 +227,19 @@ os::Task<> Stream::back_off(std::string problem) {
   co_await backoff_.wait(session_.host);
 }
 
-bool Stream::lacks_anything() const {
-  return std::ranges::any_of(history_.resident(), [&](const auto& numbered) {
-    return std::ranges::count(kStreamed, numbered.second.kind()) > 0 && !has_taken(numbered.second);
-  });
+bool Stream::lacks(const Entry& entry) const {
+  return std::ranges::count(kStreamed, entry.kind()) > 0 && !has_taken(entry) &&
+         !first_base_.withholds(entry);
 }
 
-bool Stream::drained() const {
-  return told_end_ == session_.is_known_to_have_ended() && !lacks_anything() &&
-         (!session_.ended || unsynced_.empty());
+bool Stream::is_idle() const {
+  return told_end_ == session_.is_known_to_have_ended() &&
+         std::ranges::none_of(history_.resident() | std::views::values,
+                              std::bind_front(&Stream::lacks, this)) &&
+         !first_base_.awaits_first_reply() && (!session_.ended || unsynced_.empty());
 }
+
+bool Stream::drained() const { return is_idle() && !first_base_.is_undecided(); }
 
 os::Time Stream::due(int tolerance) const {
   if (sent_at_ == os::kNever) return os::kNever;

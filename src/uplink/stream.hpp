@@ -5,6 +5,7 @@
 
 #include "os/scope.hpp"
 #include "protocol/object_sender.hpp"
+#include "uplink/first_base.hpp"
 #include "uplink/history.hpp"
 #include "uplink/live_session.hpp"
 #include "uplink/recorder_pool.hpp"
@@ -75,7 +76,8 @@ class Stream {
                    os::Time asked_at);
   void forget_taken();
   void offer_bases_if_due(bool lacks_base);
-  bool lacks_anything() const;
+  bool lacks(const Entry& entry) const;
+  bool is_idle() const;
   os::Task<> back_off(std::string problem);
 
   LiveSession& session_;
@@ -84,6 +86,7 @@ class Stream {
   RecorderInfo recorder_;
   bool replacement_;  // Until it has first caught up.
   os::Signal& changed_;
+  FirstBase first_base_;
   std::set<uint64_t> taken_;
   std::set<uint64_t> passed_over_;
   std::map<uint64_t, os::Time> unsynced_;  // Of those, with when each was taken.

@@ -22,12 +22,14 @@ class TestRig {
  public:
   static constexpr uint32_t kStepsPerSecond = 10;
 
-  explicit TestRig(uint64_t seed = 1, size_t checkpoint_bytes = 10'000)
+  explicit TestRig(uint64_t seed = 1, size_t checkpoint_bytes = 10'000,
+                   simulation::FakeRoom::Recipe recipe = {})
       : universe(seed),
         room(universe.scheduler, protocol::new_session_id("room", universe.random()), "map",
              {.steps_per_second = kStepsPerSecond,
               .checkpoint_bytes = checkpoint_bytes,
-              .steps_by_itself = false}) {
+              .steps_by_itself = false,
+              .recipe = recipe}) {
     log::set_level(log::Level::kOff);
     universe.wires.on_reply = std::bind_front(&TestRig::overhear, this);
     options.machine = "room";

@@ -97,6 +97,8 @@ class Uplink::Parts {
       : session_{host, options, room, Spool(std::move(spool), options.spool_slots)},
         history_(host.loop, session_.spool),
         reporter_(open(session_, history_, load_build), history_) {
+    if (const Entry* build = history_.latest(format::Piece::BUILD, session_.first_step()))
+      object_sender_.let_keys_be_made({build->piece.bytes(), options.time_per_sent_byte});
     task_.spawn(keep_polling());
     task_.spawn(claim_the_way(marks_, marker_));
     task_.spawn(give_way(marks_, marker_));

@@ -36,6 +36,7 @@ Worker::Worker(os::RealHost& real, const protocol::Settings& settings, unsigned 
            .work = std::bind_front(&Worker::work_on, this),
            .trouble = [this] { return jobs_.is_disk_hung() ? kDiskHangs : ""; }}),
       prover_(host_, gateways_, jobs_, settings.copies),
+      world_maker_(real, [this] { set_priority(); }),
       heard_(host_.loop),
       server_(host_, gatekeeper_, settings.listen.empty() ? kDefaultAddress : settings.listen),
       address_(settings.advertised(server_.address())),
@@ -46,6 +47,10 @@ Worker::Worker(os::RealHost& real, const protocol::Settings& settings, unsigned 
       tasks_(host_.loop) {
   tasks_.spawn(keep_measuring());
   station_.serve(server_);
+  server_.on<protocol::MakeChunks>(protocol::kServers,
+                                   [this](const protocol::Caller&, protocol::MakeChunks request) {
+                                     return world_maker_.answer(std::move(request));
+                                   });
   for (const os::Address& gateway : settings.gateways) {
     if (known_gateways_.configure(gateway)) enlist_with(gateway);
   }
@@ -117,19 +122,27 @@ protocol::WorkerLoad Worker::load_for(schedule::Urgency urgency) const {
   load.set_rules(rerun::kVerdictRules);
   load.set_searches(true);
   load.set_plays_segments(true);
+  load.set_makes_chunks(true);
   return load;
 }
 
-// At the least priority a step waits 0.03 ms for it, and at its own 0.17 ms. But on a machine with
-// no spare time, such as a desk that compiles, a re-run would then hardly move.
 os::Task<> Worker::keep_measuring() {
-  constexpr int kLeastPriority = 19;
-  for (int niceness = 0;;) {
+  for (;;) {
     co_await os::sleep(host_.loop, 1s);
     spare_cores_.measure();
-    const int wanted = spare_cores_.are_scarce() ? kNicenessOfSpareTime : kLeastPriority;
-    if (wanted != niceness && set_session_niceness(wanted)) niceness = wanted;
+    set_priority();
   }
+}
+
+// At the least priority a step waits 0.03 ms for it, and at its own 0.17 ms. But on a machine with
+// no spare time, such as a desk that compiles, a re-run would then hardly move. And an
+// acknowledgement that waits for a world must wait no longer than it would for a recorder.
+void Worker::set_priority() {
+  constexpr int kLeastPriority = 19;
+  const int wanted = world_maker_.is_awaited()   ? kNicenessBesideSteps
+                     : spare_cores_.are_scarce() ? kNicenessOfSpareTime
+                                                 : kLeastPriority;
+  if (wanted != niceness_ && set_session_niceness(wanted)) niceness_ = wanted;
 }
 
 os::Task<protocol::Query::Reply> Worker::work_on(const protocol::Query& query,

@@ -11,6 +11,7 @@
 #include "worker/prover.hpp"
 #include "worker/spare_cores.hpp"
 #include "worker/views.hpp"
+#include "worker/world_maker.hpp"
 
 namespace tickrec::worker {
 
@@ -29,6 +30,7 @@ class Worker {
   os::Task<protocol::Query::Reply> work_on(const protocol::Query& query, schedule::Play& play);
   protocol::WorkerLoad load_for(schedule::Urgency urgency) const;
   os::Task<> keep_measuring();
+  void set_priority();
   void hear_of_credentials(const protocol::Enlist::Reply& reply);
   void measure(http::Metrics& metrics) const;
   void enlist_with(const os::Address& gateway);
@@ -45,6 +47,8 @@ class Worker {
   Jobs jobs_;
   schedule::Station station_;
   Prover prover_;
+  WorldMaker world_maker_;
+  int niceness_ = 0;  // Of its session, once it has set that.
   os::Signal heard_;  // From a gateway or a recorder.
   protocol::Server server_;
   os::Address address_;

@@ -4,7 +4,9 @@
 
 #include "base/mark_id.hpp"
 #include "base/readings.hpp"
+#include "format/create_time.hpp"
 #include "os/signal.hpp"
+#include "sdk/capture/capture_feed.hpp"
 
 namespace tickrec::simulation {
 namespace {
@@ -23,6 +25,7 @@ class FakeRoom::Feed : public shared_memory::RoomFeed {
   Feed(FakeRoom& room, os::Loop& loop) : room_(room), loop_(loop), unread_(room.unconfirmed_) {}
 
   const shared_memory::SessionStart& start() const override { return room_.start_; }
+  BytesView set_up_readings() const override { return room_.set_up_readings_; }
   shared_memory::RoomState state() override { return {room_.phase_, room_.step(), room_.signal_}; }
   shared_memory::RoomStats stats() const override {
     return {.steps = room_.step().number(), .uplink_restarts = room_.uplink_restarts};
@@ -118,6 +121,11 @@ FakeRoom::FakeRoom(sim::Scheduler& scheduler, const SessionId& session, const st
              .world_bytes = 8 * traits.checkpoint_bytes,
              .started_unix_ms = scheduler.unix_ms()} {
   advance();
+  if (traits.recipe == Recipe::kNone) return;
+  const Bytes world = world_at(Step());
+  start_.world_bytes = world.size();
+  log_.front().hash = capture::hash_from_scratch(world);
+  format::append_create_time(set_up_readings_, traits.time_to_create);
 }
 
 format::PackedBuild FakeRoom::build() {
@@ -192,12 +200,43 @@ bool FakeRoom::flawless(StepRange steps) const {
   return !any_in(lost_) && !any_in(unhashed_);
 }
 
-std::vector<format::Object> FakeRoom::checkpoint(Step step) const {
+std::vector<Bytes> FakeRoom::parts_at(Step step) const {
   const uint64_t era = step.number() / (3 * remembered_steps());
-  return {format::Object(
-              bytes_named(fmt::format("{} at {}", start_.session, step), traits_.checkpoint_bytes)),
-          format::Object(bytes_named(fmt::format("{} in {}", start_.session, era), 4'000)),
-          format::Object(bytes_named(start_.map_name, 10'000))};
+  return {bytes_named(fmt::format("{} at {}", start_.session, step), traits_.checkpoint_bytes),
+          bytes_named(fmt::format("{} in {}", start_.session, era), 4'000),
+          bytes_named(start_.map_name, 10'000)};
+}
+
+Bytes FakeRoom::world_at(Step step) const {
+  Bytes world;
+  for (const Bytes& part : parts_at(step)) {
+    world.append(part);
+    world.resize(format::chunk_count(world.size()) * format::kChunkBytes);
+  }
+  return world;
+}
+
+Bytes FakeRoom::world_made_again() const {
+  Bytes world = world_at(Step());
+  if (traits_.recipe == Recipe::kDiffers) ++world.front();
+  return world;
+}
+
+std::vector<format::Object> FakeRoom::checkpoint(Step step) const {
+  if (traits_.recipe == Recipe::kNone) {
+    const std::vector<Bytes> parts = parts_at(step);
+    return {parts.begin(), parts.end()};
+  }
+  const Bytes world = world_at(step);
+  format::CheckpointWriter writer(step, world.size());
+  for (size_t index = 0; index < format::chunk_count(world.size()); ++index) {
+    uint64_t hash = 0;
+    for (size_t page = index * capture::kBlockPages; page < (index + 1) * capture::kBlockPages;
+         ++page)
+      hash += capture::hash_page(&world[page * capture::kPageBytes], page);
+    writer.add(format::chunk_of(std::span(world), index), hash);
+  }
+  return std::move(writer).finish(format::Piece::BASE).objects;
 }
 
 }  // namespace tickrec::simulation

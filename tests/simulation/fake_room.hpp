@@ -4,6 +4,7 @@
 #include <set>
 
 #include "format/build.hpp"
+#include "format/checkpoint.hpp"
 #include "sdk/shared_memory/room_feed.hpp"
 #include "sim/scheduler.hpp"
 
@@ -15,10 +16,15 @@ class FakeRoom {
  public:
   static constexpr uint32_t kStepsPerSecond = 4;
 
+  // With a recipe, its checkpoints are real ones, of a world of three chunks.
+  enum class Recipe : uint8_t { kNone, kRepeats, kDiffers };
+
   struct Traits {
     uint32_t steps_per_second = kStepsPerSecond;
     size_t checkpoint_bytes = 2'000;  // That each has to itself.
     bool steps_by_itself = true;      // If not, call advance().
+    Recipe recipe = Recipe::kNone;
+    std::chrono::microseconds time_to_create{1000};
   };
 
   FakeRoom(sim::Scheduler& scheduler, const SessionId& session, const std::string& map)
@@ -58,6 +64,8 @@ class FakeRoom {
   }
   // The objects of the checkpoint at `step`: its own, one that changes slowly, and its map's.
   std::vector<format::Object> checkpoint(Step step) const;
+  // What its game would make from its recipe.
+  Bytes world_made_again() const;
 
   const std::map<MarkId, shared_memory::Press>& unanswered() const { return unanswered_; }
   size_t checkpoints_packed = 0;  // Or being packed.
@@ -74,10 +82,13 @@ class FakeRoom {
 
  private:
   class Feed;
+  std::vector<Bytes> parts_at(Step step) const;
+  Bytes world_at(Step step) const;
   uint64_t remembered_steps() const { return uint64_t{40} * start_.steps_per_second; }
 
   sim::Scheduler& scheduler_;
   Traits traits_;
+  Bytes set_up_readings_;
   shared_memory::SessionStart start_;
   shared_memory::RoomState::Phase phase_ = shared_memory::RoomState::Phase::kRunning;
   int signal_ = 0;

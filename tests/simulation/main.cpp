@@ -29,6 +29,8 @@ int main(int argc, char** argv) {
       "Edits, releases, drains and revocations");
   app.add_flag_callback(
       "--bins", [&] { scenario = simulation::run_full_bins; }, "Released marks fill every disk");
+  app.add_flag_callback(
+      "--young", [&] { scenario = simulation::run_young_rooms; }, "Short rooms send recipes");
   simulation::fleet::Plan plan;
   CLI::Option* const fleet = app.add_option(
       "--fleet", plan.machines, "A census of so many small machines, on which packets are dear");

@@ -25,6 +25,7 @@ struct Pace {
   bool races = false;
   bool changes = false;
   bool full_bins = false;  // No other mark is then released, since it might keep one copy only.
+  bool young_rooms = false;
 };
 
 class Scenario {
@@ -70,6 +71,7 @@ class Scenario {
 
   void act() {
     if (pace_.changes && random_.chance(0.86)) return change_something();
+    if (pace_.young_rooms && random_.chance(0.4)) return trouble_the_young();
     if (pace_.races && random_.chance(0.4)) return race_eviction();
     if (pace_.races && random_.chance(0.2)) return race_repair();
     Room*& room = live_[random_.below(live_.size())];
@@ -83,6 +85,25 @@ class Scenario {
     press(*room);
     room->game->end(random_.chance(0.5) ? Phase::kExited : Phase::kCrashed);
     room = &open_room();
+  }
+
+  void trouble_the_young() {
+    Studio::Worker& worker = studio_.workers[random_.below(studio_.workers.size())];
+    const uint64_t draw = random_.below(100);
+    if (draw < 12) return studio_.start(worker.node);
+    if (draw < 15) return worker.node.process.reset();
+    if (draw < 24 && worker.node.process) {
+      if (draw < 18) worker.node.process->pause();
+      worker.service->lies = draw >= 21;
+      worker.service->time_for_call = random_.up_to(200ms);
+      return;
+    }
+    Room*& room = live_[random_.below(live_.size())];
+    room->game->end(Phase::kExited);
+    room = &open_room();
+    if (random_.chance(0.7)) return;
+    universe_.run_for(random_.up_to(500ms));
+    press(*room);
   }
 
   static void press(Room& room) {
@@ -256,6 +277,7 @@ class Scenario {
   void calm_down() {
     log::info("CALM");
     saboteur_.end_faults();
+    for (Studio::Worker& worker : studio_.workers) studio_.start(worker.node);
     for (auto waited = 0s; waited < kRepairTime; waited += 1s) {
       studio_.restart_failed();
       universe_.run_for(1s);
@@ -361,6 +383,17 @@ Verdict run_full_bins(uint64_t seed) {
     return drawn;
   };
   return Scenario(seed, shape, {.rounds = 2, .between_events = 1200ms, .full_bins = true}).run();
+}
+
+Verdict run_young_rooms(uint64_t seed) {
+  const auto shape = [](sim::SeededRandom& random) {
+    Shape drawn = small_shape(random);
+    drawn.full_disks = random.chance(0.4);
+    drawn.budget_bytes = drawn.full_disks ? 1'000'000U : 10'000'000U;
+    drawn.machines_with_workers = drawn.recorder_machines - random.below(3);
+    return drawn;
+  };
+  return Scenario(seed, shape, {.rounds = 2, .between_events = 600ms, .young_rooms = true}).run();
 }
 
 Verdict run_large_studio(uint64_t seed) {

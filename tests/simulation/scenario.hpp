@@ -21,6 +21,8 @@ Verdict run_changes(uint64_t seed);
 // As the first, but released marks fill every disk, and the zones differ in size. Live marks must
 // get their copies all the same.
 Verdict run_full_bins(uint64_t seed);
+// Most rooms end within seconds, and most machines have a worker, which may die, freeze or lie.
+Verdict run_young_rooms(uint64_t seed);
 
 // One round with 1,000 recorders.
 Verdict run_large_studio(uint64_t seed);

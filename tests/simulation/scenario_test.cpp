@@ -83,6 +83,20 @@ TEST_F(Simulation, FullBinsGiveWayToLiveMarksAndKeepALastCopy) {
   EXPECT_GT(thinned, 0);
 }
 
+TEST_F(Simulation, RoomsThatSendRecipesKeepEveryRule) {
+  std::map<std::string, uint64_t> reached;
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    const Verdict verdict = run_young_rooms(seed);
+    EXPECT_THAT(verdict.violations, IsEmpty()) << "see: tickrec-simulate --young --trace " << seed;
+    for (const auto& [situation, times] : verdict.reached) reached[situation] += times;
+  }
+  for (const char* situation :
+       {"keys were made for a press", "keys were made in idle time", "a recipe worked",
+        "a recipe made another world", "a recipe was repaired", "a base was made for a reader"}) {
+    EXPECT_GT(reached[situation], 0) << situation;
+  }
+}
+
 TEST_F(Simulation, ASeedRepeatsExactly) {
   const uint64_t fingerprint = run_small_studio(7).fingerprint;
   EXPECT_EQ(fingerprint, run_small_studio(7).fingerprint);

@@ -20,6 +20,24 @@ Studio::Studio(sim::Universe& in, const Shape& wanted) : universe(in), shape(wan
   }
   for (Node& node : gateways) start(node);
   for (Node& node : recorders) start(node);
+  while (workers.size() < shape.machines_with_workers)
+    add_worker(recorder_machines.at(workers.size()));
+}
+
+void Studio::add_worker(const std::string& machine) {
+  std::vector<os::Address> own;
+  for (const auto& [address, options] : recorder_options) {
+    if (options.machine == machine) own.push_back(address);
+  }
+  const FakeWorker::FindRoom find_room = [this](const SessionId& id) -> const FakeRoom& {
+    const auto session_of = [](const Room& room) { return room.game->start().session; };
+    return *std::ranges::find(rooms, id, session_of)->game;
+  };
+  Worker& worker = workers.emplace_back();
+  worker.node = {machine, [&worker, machine, own, find_room](sim::Process& process) {
+                   worker.service = &process.start<FakeWorker>(process, machine, own, find_room);
+                 }};
+  start(worker.node);
 }
 
 void Studio::add_recorder(unsigned machine_number, unsigned port) {
@@ -137,7 +155,8 @@ uplink::UplinkOptions Studio::uplink_options(const std::string& machine) const {
           .window_s = kWindowSeconds,
           .aftermath_s = 3,
           .lead_up_s = 30,
-          .spool_slots = 1 << 12};
+          .spool_slots = 1 << 12,
+          .time_per_sent_byte = 10us};
 }
 
 Room& Studio::open_room(const OnAnswer& on_answer) {
@@ -145,7 +164,12 @@ Room& Studio::open_room(const OnAnswer& on_answer) {
   const SessionId session = protocol::new_session_id(machine, universe.random());
   const std::string map = fmt::format("map{}", universe.random().below(1 + shape.rooms / 2));
   Room& room = rooms.emplace_back();
-  room.game = std::make_unique<FakeRoom>(universe.scheduler, session, map);
+  FakeRoom::Traits traits;
+  if (!workers.empty()) {
+    traits.recipe =
+        universe.random().chance(0.8) ? FakeRoom::Recipe::kRepeats : FakeRoom::Recipe::kDiffers;
+  }
+  room.game = std::make_unique<FakeRoom>(universe.scheduler, session, map, traits);
   room.game->on_answer = std::bind_front(on_answer, std::cref(*room.game));
   room.node = {machine,
                [this, &room](sim::Process& process) {

@@ -4,7 +4,7 @@
 
 #include "recorder/recorder.hpp"
 #include "sim/universe.hpp"
-#include "simulation/fake_room.hpp"
+#include "simulation/fake_worker.hpp"
 #include "uplink/uplink.hpp"
 
 namespace tickrec::simulation {
@@ -23,6 +23,8 @@ struct Shape {
   ledger::Options ledger;
   os::Path gateway_data;  // Empty: a gateway forgets all when it restarts.
   size_t small_fleet = recorder::RecorderOptions().small_fleet;  // 0 gives any fleet registrars.
+  // If there are any, rooms have recipes, of which some make another world.
+  unsigned machines_with_workers = 0;
 };
 
 // One process of the product, which can be killed and started again.
@@ -91,9 +93,15 @@ class Studio {
   std::deque<Node> recorders;
   std::deque<Node> gateways;
   std::deque<Room> rooms;
+  struct Worker {
+    Node node;
+    FakeWorker* service = nullptr;  // While the node has a process.
+  };
+  std::deque<Worker> workers;
 
  private:
   void add_recorder(unsigned machine_number, unsigned port);
+  void add_worker(const std::string& machine);
   Node gateway_node(const std::string& machine);
   Node recorder_node(const recorder::RecorderOptions& options);
   uplink::UplinkOptions uplink_options(const std::string& machine) const;

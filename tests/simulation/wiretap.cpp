@@ -41,12 +41,30 @@ void Wiretap::on_reply(const Call& call, const Bytes& frame) {
                                      (fingerprint ^ time) + frame.size());
   if (frame.front() != 0) return;
   if (request_in<LocateSteps>(call.payload)) referee_.reach("steps were located");
-  dispatch<Keep, Append, ledger::Canvass, ledger::Submit, DropSpares, Inventory, SearchMarks>(
-      call, frame);
+  dispatch<Store, Remake, MakeChunks, Keep, Append, ledger::Canvass, ledger::Submit, DropSpares,
+           Inventory, SearchMarks>(call, frame);
 }
 
 sim::Storage& Wiretap::disk_of(const os::Address& recorder) {
   return studio_.universe.storage(studio_.recorder_at(recorder).machine);
+}
+
+void Wiretap::on(const Call& /*call*/, const Store& store, const Store::Reply& /*reply*/) {
+  if (store.repair() &&
+      std::ranges::count(store.pieces(), format::Piece::RECIPE, &format::Piece::kind) > 0)
+    referee_.reach("a recipe was repaired");
+}
+
+void Wiretap::on(const Call& /*call*/, const Remake& remake, const Remake::Reply& reply) {
+  if (reply.differs()) return referee_.reach("a recipe made another world");
+  if (remake.keys().empty()) return referee_.reach("a recipe worked");
+  referee_.reach(remake.is_awaited() ? "keys were made for a press"
+                                     : "keys were made in idle time");
+}
+
+void Wiretap::on(const Call& /*call*/, const MakeChunks& make, const MakeChunks::Reply& /*reply*/) {
+  if (make.urgency() == MakeChunks::USUAL && !make.chunks().empty())
+    referee_.reach("a base was made for a reader");
 }
 
 void Wiretap::on(const Call& call, const Keep& keep, const Keep::Reply& reply) {

@@ -19,6 +19,10 @@ class Wiretap {
   void on_reply(const Call& call, const Bytes& frame);
   template <typename... Requests>
   void dispatch(const Call& call, const Bytes& frame);
+  void on(const Call& call, const protocol::Store& store, const protocol::Store::Reply& reply);
+  void on(const Call& call, const protocol::Remake& remake, const protocol::Remake::Reply& reply);
+  void on(const Call& call, const protocol::MakeChunks& make,
+          const protocol::MakeChunks::Reply& reply);
   void on(const Call& call, const protocol::Keep& keep, const protocol::Keep::Reply& reply);
   void on(const Call& call, const protocol::Append& append, const protocol::Append::Reply&);
   void on(const Call& call, const ledger::Canvass& request, const ledger::Canvass::Reply& reply) {

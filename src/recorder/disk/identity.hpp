@@ -10,7 +10,7 @@ namespace tickrec::recorder {
 // The file that names a data folder and its format, and that keeps a second process out of it.
 class Identity {
  public:
-  static constexpr uint32_t kFormatVersion = 3;
+  static constexpr uint32_t kFormatVersion = 4;
 
   // A folder with no readable identity gets a new one. Throws kRefused if the folder is in use or
   // has a newer format.

@@ -50,7 +50,7 @@ std::vector<protocol::Store> split_at_bases(const protocol::ListPieces::Reply& l
     if (piece.kind() == Piece::BASE) parts.try_emplace(Step(piece.steps().first()));
   }
   for (const Piece& piece : listed.pieces()) {
-    if (piece.kind() == Piece::BUILD) {
+    if (piece.kind() == Piece::BUILD || piece.kind() == Piece::RECIPE) {
       *parts.begin()->second.add_pieces() = piece;
     } else if (piece.kind() == Piece::BASE || piece.kind() == Piece::LOG) {
       *std::prev(parts.upper_bound(Step(piece.steps().first())))->second.add_pieces() = piece;
@@ -94,12 +94,14 @@ uint64_t age_ms(const StoredSession* session, const Piece& piece, int64_t now_un
 }  // namespace
 
 Repairer::Repairer(os::Host& host, Store& store, const protocol::RecorderInfo& self,
-                   const std::vector<os::Address>& gateways, Directory& directory, unsigned copies)
+                   const std::vector<os::Address>& gateways, Directory& directory, Remaker& remaker,
+                   unsigned copies)
     : host_(host),
       store_(store),
       self_(self),
       gateways_(gateways),
       directory_(directory),
+      remaker_(remaker),
       copies_(copies),
       object_sender_(
           host, [&store](std::vector<ObjectId> ids) { return store.objects.read(std::move(ids)); }),
@@ -184,12 +186,30 @@ os::Task<protocol::CopySession::Reply> Repairer::copy_session(protocol::CopySess
   co_return protocol::CopySession::Reply();
 }
 
+// A recipe is a copy only where it can be followed.
+os::Task<protocol::ListPieces::Reply> Repairer::list_for(os::Address to, SessionId id,
+                                                         StepRange steps) {
+  if (rests_on_recipe(store_, id, steps)) {
+    const protocol::Ping question;
+    const protocol::Ping::Reply pong = co_await protocol::call(host_, to, question, kPeerTimeout);
+    if (!pong.remakes()) co_await remaker_.make_first_base(id, steps);
+  }
+  protocol::ListPieces::Reply listed = list_pieces(store_, id, steps);
+  if (rests_on_recipe(store_, id, steps))
+    listed.mutable_pieces()->Add(recipe_of(store_, id).value());
+  co_return listed;
+}
+
 os::Task<> Repairer::copy_history(protocol::CopySession order) {
   const SessionId id(order.session());
   const StepRange steps = format::to_range(order.steps());
-  std::vector<protocol::Store> parts = order.extras()
-                                           ? extras_of(store_.history.find(id), steps)
-                                           : split_at_bases(list_pieces(store_, id, steps));
+  std::vector<protocol::Store> parts;
+  if (order.extras()) {
+    parts = extras_of(store_.history.find(id), steps);
+  } else {
+    const protocol::ListPieces::Reply listed = co_await list_for(order.to().address(), id, steps);
+    parts = split_at_bases(listed);
+  }
   for (protocol::Store& part : parts) {
     const StoredSession* session = store_.history.find(id);
     part.set_age_ms(age_ms(session, *part.pieces().rbegin(), host_.loop.unix_ms()));

@@ -6,6 +6,7 @@
 #include "protocol/inventory.pb.h"
 #include "protocol/object_sender.hpp"
 #include "recorder/directory/directory.hpp"
+#include "recorder/remaking/remaker.hpp"
 #include "recorder/repair/start_copier.hpp"
 #include "recorder/store/store.hpp"
 
@@ -17,7 +18,8 @@ class Repairer {
  public:
   // `self` and `gateways` must outlive it.
   Repairer(os::Host& host, Store& store, const protocol::RecorderInfo& self,
-           const std::vector<os::Address>& gateways, Directory& directory, unsigned copies);
+           const std::vector<os::Address>& gateways, Directory& directory, Remaker& remaker,
+           unsigned copies);
 
   os::Task<protocol::CopyHolds::Reply> copy_holds(protocol::CopyHolds order);
   os::Task<protocol::CopySession::Reply> copy_session(protocol::CopySession order);
@@ -30,6 +32,7 @@ class Repairer {
   os::Task<protocol::Keep::Reply> deliver_if_heavy(os::Address to, const protocol::Keep& request);
   os::Task<> attach(std::vector<ObjectId> ids, protocol::Keep& request);
   bool is_light(const std::vector<ObjectId>& ids) const;
+  os::Task<protocol::ListPieces::Reply> list_for(os::Address to, SessionId id, StepRange steps);
   os::Task<> copy_history(protocol::CopySession order);
   os::Task<> mend_all();
   os::Task<std::vector<os::Address>> other_holders(MarkId mark);
@@ -40,6 +43,7 @@ class Repairer {
   const protocol::RecorderInfo& self_;
   const std::vector<os::Address>& gateways_;
   Directory& directory_;
+  Remaker& remaker_;
   unsigned copies_;
   protocol::ObjectSender object_sender_;
   os::Turnstile holds_turnstile_;

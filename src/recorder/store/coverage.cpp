@@ -7,8 +7,9 @@ using format::Piece;
 void Coverage::add(Piece::Kind kind, StepRange steps) {
   if (kind == Piece::BUILD && !format::has_first_answers(kind, steps)) build_ = true;
   if (kind == Piece::LOG) log_.add(steps);
-  if (kind == Piece::BASE || kind == Piece::SHORTCUT) checkpoints_.insert(steps.first);
-  if (kind == Piece::BASE) bases_.insert(steps.first);
+  const bool is_base = kind == Piece::BASE || kind == Piece::RECIPE;
+  if (is_base || kind == Piece::SHORTCUT) checkpoints_.insert(steps.first);
+  if (is_base) bases_.insert(steps.first);
 }
 
 void Coverage::add(const Coverage& other) {

@@ -70,6 +70,13 @@ void History::remove(const SessionId& id) {
   sessions_.erase(SessionId(id));
 }
 
+void History::drop_recipe(const SessionId& id) {
+  const auto found = sessions_.find(id);
+  if (found == sessions_.end()) return;
+  found->second.remove_recipe();
+  changes_.session_changed(id);
+}
+
 void History::expire() {
   std::erase_if(unfinished_,
                 [this](const auto& entry) { return entry.second.expires <= loop_.now(); });

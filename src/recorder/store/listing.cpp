@@ -1,6 +1,8 @@
 #include "recorder/store/listing.hpp"
 
 #include <algorithm>
+#include <ranges>
+
 #include "format/compression.hpp"
 
 namespace tickrec::recorder {
@@ -23,6 +25,7 @@ Pieces gather(const Store& store, const SessionId& id, StepRange steps) {
   if (const StoredSession* session = store.history.find(id)) {
     for (int number = Piece::BUILD; number <= Piece::Kind_MAX; ++number) {
       const auto kind = static_cast<Piece::Kind>(number);
+      if (kind == Piece::RECIPE) continue;
       for (const Piece& piece : session->touching(kind, kind == Piece::BUILD ? kAllSteps : steps)) {
         add(pieces, piece);
       }
@@ -73,6 +76,23 @@ protocol::ListPieces::Reply list_pieces(const Store& store, const SessionId& id,
     if (!client_data || key.second.steps().overlaps(steps)) *reply.add_pieces() = std::move(piece);
   }
   return reply;
+}
+
+std::optional<Piece> recipe_of(const Store& store, const SessionId& id) {
+  const StoredSession* session = store.history.find(id);
+  if (session == nullptr) return std::nullopt;
+  std::vector<Piece> recipes = session->touching(Piece::RECIPE, {Step(), Step()});
+  return recipes.empty() ? std::nullopt : std::optional(std::move(recipes.front()));
+}
+
+bool rests_on_recipe(const Store& store, const SessionId& id, StepRange steps) {
+  if (!recipe_of(store, id)) return false;
+  const Coverage coverage = coverage_of(store, id);
+  if (coverage.start_for(steps.first) != Step() || !coverage.restorable().covers({Step(), Step()}))
+    return false;
+  // A mark may hold the base.
+  return std::ranges::count(gather(store, id, {Step(), Step()}) | std::views::values, Piece::BASE,
+                            &Piece::kind) == 0;
 }
 
 protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os::Time now) {

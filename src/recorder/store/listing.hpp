@@ -9,6 +9,10 @@
 namespace tickrec::recorder {
 
 protocol::ListPieces::Reply list_pieces(const Store& store, const SessionId& id, StepRange steps);
+// No listing has it.
+std::optional<format::Piece> recipe_of(const Store& store, const SessionId& id);
+// Whether `steps` would start from a first base of which there is only the recipe.
+bool rests_on_recipe(const Store& store, const SessionId& id, StepRange steps);
 // The copies should have been through Store::verify.
 protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os::Time now);
 protocol::ListHolds::Reply compressed(const protocol::ListHolds::Reply& reply);

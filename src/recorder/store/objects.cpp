@@ -13,7 +13,7 @@ constexpr uint64_t kMostReadBytes = limits::kMessageBytes - limits::kMiB;
 
 Lane lane_for(Piece::Kind kind, ObjectTable::Arrival arrival) {
   if (arrival == ObjectTable::Arrival::kRepair) return Lane::kKeptObjects;
-  if (kind == Piece::LOG || kind == Piece::REPORT) return Lane::kLog;
+  if (kind == Piece::LOG || kind == Piece::REPORT || kind == Piece::RECIPE) return Lane::kLog;
   if (kind == Piece::BASE || kind == Piece::BUILD) return Lane::kCheckpoints;
   return arrival == ObjectTable::Arrival::kHold ? Lane::kKeptObjects : Lane::kExtras;
 }

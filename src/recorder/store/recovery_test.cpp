@@ -88,7 +88,7 @@ TEST_F(FirstFormat, ANewerOneIsRefused) {
   ByteWriter(stamp).fixed(XXH3_64bits(stamp.data(), stamp.size()));
   machine.storage.names.at(machine.options.data / "identity")->cached.write(0, stamp);
   EXPECT_THAT([&] { machine.start(); },
-              ::testing::ThrowsMessage<Error>(::testing::HasSubstr("has format 4")));
+              ::testing::ThrowsMessage<Error>(::testing::HasSubstr("has format 5")));
 }
 
 }  // namespace

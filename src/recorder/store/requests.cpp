@@ -2,7 +2,8 @@
 
 #include "base/limits.hpp"
 #include "base/mark_id.hpp"
-#include "format/records.hpp"
+#include "format/checkpoint.hpp"
+#include "format/recipe.hpp"
 #include "protocol/hold_secret.hpp"
 #include "protocol/session_key.hpp"
 
@@ -46,6 +47,8 @@ void check_piece(const Piece& piece) {
   if (piece.steps().first() > piece.steps().last() || piece.steps().last() > kLastStep) {
     fail(Cause::kInvalid, "a piece cannot cover {}", format::to_range(piece.steps()));
   }
+  if (piece.kind() == Piece::RECIPE && piece.steps().last() > 0)
+    fail(Cause::kInvalid, "a recipe is only of step 0");
   if (piece.objects().empty()) fail(Cause::kInvalid, "a piece must name at least one object");
   for (const Bytes& id : piece.objects()) check_id<ObjectId>(id);
 }
@@ -74,7 +77,23 @@ void check(const Caller& caller, const protocol::Keep& request) {
   limits::check_bytes("the note", hold.mark().note().size(), limits::kNoteBytes);
   limits::check_bytes("the mark", hold.mark().ByteSizeLong(), kMarkBytes);
   limits::check_bytes("the hold", hold.ByteSizeLong(), kHoldBytes);
-  for (const Piece& piece : hold.pieces()) check_piece(piece);
+  for (const Piece& piece : hold.pieces()) {
+    check_piece(piece);
+    if (piece.kind() == Piece::RECIPE) fail(Cause::kInvalid, "no hold may rest on a recipe");
+  }
+}
+
+void check(const Caller& caller, const protocol::Remake& request) {
+  const format::SessionInfo& session = request.session();
+  caller.require_writer_of(SessionId(session.id()), protocol::kServers);
+  require_session_key(caller, SessionId(session.id()), request.session_key());
+  check_session(session);
+  if (!format::has_recipe(session)) fail(Cause::kInvalid, "this session has no recipe");
+  for (const protocol::Remake::Key& key : request.keys()) {
+    check_id<ObjectId>(key.object());
+    if (key.chunk() >= format::chunk_count(session.world_bytes()))
+      fail(Cause::kInvalid, "this session's world has no chunk {}", key.chunk());
+  }
 }
 
 // Rule 28. Only an older gateway or recorder sends edits, or releases of its own.

@@ -5,6 +5,7 @@
 #include "format/object.hpp"
 #include "protocol/access.hpp"
 #include "protocol/recorder.pb.h"
+#include "protocol/remaking/remake.pb.h"
 
 // All that can be wrong with a request that writes is found here, before anything changes.
 namespace tickrec::recorder {
@@ -13,6 +14,7 @@ namespace tickrec::recorder {
 void check(const protocol::Caller& caller, const protocol::Store& request);
 void check(const protocol::Caller& caller, const protocol::Keep& request);
 void check(const protocol::Caller& caller, const protocol::Append& request);
+void check(const protocol::Caller& caller, const protocol::Remake& request);
 
 // Takes the contents out of a request, and works out their ids.
 std::vector<format::Object> take_objects(google::protobuf::RepeatedPtrField<Bytes>& contents);

@@ -115,10 +115,37 @@ os::Task<Store::Stored> Store::store(protocol::Store request) {
   if (const auto found = history.sessions().find(SessionId(request.session().id()));
       found != history.sessions().end())
     log_steps_without_base(found->second, stored.passed_over);
-  streamed_bytes_ += bytes;
-  if (bytes >= kBulkBytes && streamed_bytes_ - synced_bytes_ > kMostUnsyncedBytes)
-    co_await os::attempt(sync_streamed(offered));
+  if (note_streamed(bytes)) co_await os::attempt(sync_streamed(offered));
   co_return stored;
+}
+
+bool Store::note_streamed(uint64_t bytes) {
+  streamed_bytes_ += bytes;
+  return bytes >= kBulkBytes && streamed_bytes_ - synced_bytes_ > kMostUnsyncedBytes;
+}
+
+os::Task<> Store::supply(std::span<const format::Object> made, bool is_awaited) {
+  const uint64_t bytes = objects.cost(made);
+  co_await reclaimer.make_room(bytes, Reclaimer::Writer::kStream);
+  objects.put(made, ObjectTable::Arrival::kStream);
+  if (!is_awaited && note_streamed(bytes)) co_await os::attempt(sync_streamed(made));
+}
+
+os::Task<> Store::replace_recipe(SessionId id, format::Packed first_base) {
+  // What is here already must not be evicted to make room for the rest.
+  const Pins pins(objects, first_base.piece);
+  const uint64_t bytes = objects.cost(first_base.objects) + first_base.piece.ByteSizeLong();
+  // A reader is worth no live session's last base or log.
+  if (!reclaimer.admit_base(bytes, /*is_first=*/false))
+    fail(Cause::kDiskFull, "the recorder has no room for it");
+  co_await reclaimer.make_room(bytes, Reclaimer::Writer::kStream);
+  const StoredSession* session = history.find(id);
+  if (session == nullptr) co_return;
+  protocol::Store request;
+  *request.mutable_session() = session->info();
+  *request.add_pieces() = std::move(first_base.piece);
+  request.set_repair(true);
+  history.store(request, first_base.objects);
 }
 
 // What has been evicted needs no sync, and what has been lost changes the reply's `boot`.

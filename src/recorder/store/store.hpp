@@ -37,6 +37,10 @@ class Store {
   os::Task<> append(protocol::Append request);
   // Waits until every release that has been taken is synced, and would be in a report.
   os::Task<> publish_releases();
+  // Writes objects that some piece or hold is waiting for, as if its room had sent them.
+  os::Task<> supply(std::span<const format::Object> made, bool is_awaited);
+  // Does nothing if the session has gone meanwhile.
+  os::Task<> replace_recipe(SessionId id, format::Packed first_base);
   // Writes objects that copies have lost. verify() then makes those complete again.
   os::Task<> mend(std::vector<format::Object> found);
   // Reads what has not been read since boot, syncs what is new, and reviews each copy.
@@ -83,6 +87,8 @@ class Store {
   using Progress = std::variant<protocol::Keep::Reply::Answer, os::Task<>>;
   std::vector<Step> pass_over_bases_without_room(protocol::Store& request);
   bool would_be_evicted_first(const protocol::Store& request) const;
+  // Returns whether their writer should now wait for a sync.
+  bool note_streamed(uint64_t bytes);
   os::Task<> sync_streamed(std::span<const format::Object> latest);
   Progress advance(Attempt& attempt);
   os::Task<> seek_room(Attempt& attempt, uint64_t bytes);

@@ -74,6 +74,10 @@ StoredSession::StoredSession(const SessionEntry& entry, const ObjectTable& objec
 StoredPiece* StoredSession::add(const PieceEntry& entry, Pins pins) {
   const Kind kind = entry.piece.kind();
   const ShelfKey key = key_of(entry.piece, pins.numbers().front());
+  const Shelf& bases = shelves_[Piece::BASE];
+  if (kind == Piece::RECIPE && !bases.empty() && bases.begin()->first.first == Step())
+    return nullptr;
+  if (kind == Piece::BASE && key.first == Step()) remove_recipe();
   const auto [stored, is_new] = shelves_[kind].try_emplace(key, *this, entry, std::move(pins));
   if (!is_new) return nullptr;
   stored->second.key_ = &stored->first;
@@ -104,6 +108,10 @@ void StoredSession::remove(Kind kind, const ShelfKey& key) {
   bytes_ -= piece->second.bytes();
   shelves_[kind].erase(piece);
   if (kind != Piece::SCREENSHOT && kind != Piece::FRAMES) coverage_.reset();
+}
+
+void StoredSession::remove_recipe() {
+  while (!shelves_[Piece::RECIPE].empty()) remove(shelves_[Piece::RECIPE].begin()->second);
 }
 
 void StoredSession::remove_before(Step step, std::optional<Step> marked) {
@@ -180,7 +188,8 @@ Step StoredSession::newest_step() const {
 const Coverage& StoredSession::coverage() const {
   if (!coverage_) {
     coverage_.emplace();
-    for (const Kind kind : {Piece::BUILD, Piece::LOG, Piece::BASE, Piece::SHORTCUT}) {
+    for (const Kind kind :
+         {Piece::BUILD, Piece::LOG, Piece::BASE, Piece::SHORTCUT, Piece::RECIPE}) {
       for (const auto& [key, piece] : shelves_[kind]) coverage_->add(kind, key.steps());
     }
   }

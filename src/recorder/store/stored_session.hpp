@@ -90,10 +90,12 @@ class StoredSession {
 
   StoredSession(const SessionEntry& entry, const ObjectTable& objects);
 
-  // Null if the piece is already here. The caller gives its record a place.
+  // Null if the piece is already here. The caller gives its record a place. A first base takes the
+  // place of a recipe.
   StoredPiece* add(const PieceEntry& entry, Pins pins);
   void remove(Kind kind, const ShelfKey& key);
   void remove(const StoredPiece& piece);
+  void remove_recipe();
   // Removes all that ends before `step`, but for the build and the newest report. With `marked`, it
   // also spares the first base and the log up to that step. Those are then its *start*.
   void remove_before(Step step, std::optional<Step> marked = {});

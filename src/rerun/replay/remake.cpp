@@ -15,8 +15,10 @@ using namespace std::chrono_literals;
 constexpr os::Duration kTimeToStart = 5ms;
 constexpr os::Duration kTimePerWorldMb = 400us;
 
-void create(const format::SessionInfo& session, BytesView readings, std::future<Bytes>& library,
-            const std::shared_ptr<WorldFile>& file) {
+}  // namespace
+
+void create_step_0(const format::SessionInfo& session, BytesView readings,
+                   std::future<Bytes>& library, const std::shared_ptr<WorldFile>& file) {
   constexpr std::string_view kOccasion = "while creating its world";
   Player maker({.start_timeout = 2s + 10 * std::chrono::microseconds(session.create_us()),
                 .may_write_file = true},
@@ -36,8 +38,6 @@ void create(const format::SessionInfo& session, BytesView readings, std::future<
   maker.send(order);
   maker.receive(kOccasion);
 }
-
-}  // namespace
 
 std::vector<protocol::Wanted> objects_of(const format::SessionInfo& session,
                                          const format::Piece& checkpoint, bool remakeable) {
@@ -94,7 +94,7 @@ std::future<bool> remake_step_0(Recording& recording, std::future<Bytes> library
   return std::async(
       std::launch::async, [=, session = recording.session(), library = std::move(library),
                            file = std::move(file)]() mutable {
-        return has_readings && succeeds([&] { create(session, readings, library, file); });
+        return has_readings && succeeds([&] { create_step_0(session, readings, library, file); });
       });
 }
 

@@ -17,6 +17,9 @@ std::optional<os::Duration> time_to_remake(Recording& recording, const format::P
 std::vector<protocol::Wanted> objects_of(const format::SessionInfo& session,
                                          const format::Piece& checkpoint, bool remakeable);
 
+// Has a sandboxed process make step 0 in `file`. That has ended when this returns or throws.
+void create_step_0(const format::SessionInfo& session, BytesView readings,
+                   std::future<Bytes>& library, const std::shared_ptr<WorldFile>& file);
 // Has a sandboxed process make step 0 in `file`, while the caller goes on. The process and its
 // memory are got ready while the library is still on its way. The result is false if the game fails
 // or no library comes, and `file` then has any bytes. The recording must outlive it.

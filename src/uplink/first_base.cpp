@@ -1,0 +1,143 @@
+#include "uplink/first_base.hpp"
+
+#include "format/log.hpp"
+#include "format/recipe.hpp"
+#include "protocol/remaking/youth.hpp"
+
+namespace tickrec::uplink {
+namespace {
+
+using namespace std::chrono_literals;
+using format::Piece;
+
+// The recipe follows from the log's first run, which takes up to 1.5 s to fill.
+constexpr os::Duration kTimeForRecipe = 3s;
+// A worker takes a tenth of a second for each, and the rooms of a crowd stand in line.
+constexpr os::Duration kTimeForTrial = 8s;
+
+bool is_first_base(const Entry& entry) {
+  return entry.kind() == Piece::BASE && entry.steps().first == Step();
+}
+
+}  // namespace
+
+FirstBase::FirstBase(LiveSession& session, History& history, protocol::ObjectSender& object_sender)
+    : session_(session), history_(history), object_sender_(object_sender), tasks_(session.loop()) {
+  // A usual world compresses 2:1.
+  if (format::may_be_only_a_recipe(session.info) && is_young() &&
+      object_sender.would_have_made(session.info, session.info.world_bytes() / 2))
+    state_ = State::kUnheard;
+}
+
+// A waypoint or a second base would name the first one's keys.
+bool FirstBase::is_young() const {
+  const uint64_t seconds =
+      std::min<uint64_t>({protocol::kYouth / 1s, session_.options.waypoint_interval_s,
+                          session_.options.base_interval_s / 2});
+  return session_.now() < session_.opened + protocol::kYouth &&
+         !history_.has_logged(Step(session_.steps_in(seconds)));
+}
+
+bool FirstBase::withholds(const Entry& entry) const {
+  if (entry.kind() == Piece::RECIPE) return state_ != State::kWithheld;
+  return state_ != State::kOffered && is_first_base(entry);
+}
+
+void FirstBase::hear(const protocol::Store::Reply& reply, const os::Address& address,
+                     const std::function<bool(const Entry&)>& has_taken) {
+  if (state_ == State::kOffered) return;
+  if (!reply.remakes() || object_sender_.has_recipe_failed()) {
+    tasks_.cancel();
+    return offer();
+  }
+  recorder_ = reply.recorder();
+  recorder_.set_address(address);
+  const auto has = [&](Kind kind) {
+    const Entry* entry = history_.latest(kind, Step());
+    return entry != nullptr && has_taken(*entry);
+  };
+  has_build_ = has_build_ || has(Piece::BUILD);
+  has_recipe_ = has(Piece::RECIPE);
+  if (std::exchange(state_, State::kWithheld) == State::kUnheard) {
+    are_rooms_short_ = reply.rooms_are_short();
+    tasks_.spawn(run());
+  }
+  add_recipe();
+  history_.grew().notify();
+}
+
+void FirstBase::add_recipe() {
+  const Entry* run = history_.latest(Piece::LOG, Step());
+  if (run == nullptr || history_.latest(Piece::RECIPE) != nullptr) return;
+  const Bytes content = history_.read(ObjectId(run->piece.objects(0))).value();
+  if (const std::optional<StateHash> hash = format::decode_run(content).front().hash)
+    history_.add(format::pack_recipe(*hash));
+}
+
+void FirstBase::offer() {
+  state_ = State::kOffered;
+  history_.grew().notify();
+}
+
+os::Task<> FirstBase::run() {
+  bool is_proving = false;
+  bool is_making = false;
+  while (state_ == State::kWithheld && !object_sender_.has_recipe_failed()) {
+    const bool may_stay_away = !session_.recipe.is_pressed && (session_.ended || are_rooms_short_);
+    if (may_stay_away && session_.ended && is_proven()) co_return;
+    if (!is_young() || (session_.ended && !may_stay_away)) break;
+    if (may_stay_away) {
+      if (!std::exchange(is_proving, true)) tasks_.spawn(prove());
+    } else if (has_build_ && history_.latest(Piece::BASE, Step()) != nullptr) {
+      if (!std::exchange(is_making, true)) tasks_.spawn(have_keys_made());
+    }
+    co_await history_.grew().wait_until(session_.opened + protocol::kYouth);
+  }
+  offer();
+}
+
+// The session's recipe is tried by the first recorder that is ready to, on another machine.
+os::Task<> FirstBase::prove() {
+  LiveSession::Recipe& recipe = session_.recipe;
+  const bool is_elsewhere = recorder_.machine() != session_.options.machine;
+  const os::Time deadline = session_.now() + kTimeForRecipe;
+  while (!is_proven()) {
+    if (has_recipe_ && is_elsewhere && !recipe.has_worked && recipe.trial.expired()) {
+      const auto trial = std::make_shared<bool>();
+      recipe.trial = trial;
+      recipe.has_worked = has_worked_here_ = co_await have_recipe_tried(false);
+      if (!has_worked_here_) break;
+    } else if (has_recipe_ && !has_worked_here_) {
+      has_worked_here_ = co_await have_recipe_tried(true);
+      if (!has_worked_here_) break;
+    } else if (!recipe.trial.expired()) {
+      co_await history_.grew().wait_for(kTimeForTrial);
+    } else if (session_.now() < deadline) {
+      co_await history_.grew().wait_until(deadline);
+    } else {
+      break;
+    }
+  }
+  is_proven() ? history_.grew().notify() : offer();
+}
+
+os::Task<bool> FirstBase::have_recipe_tried(bool build_will_do) {
+  protocol::Remake request;
+  *request.mutable_session() = session_.info;
+  request.set_build_will_do(build_will_do);
+  return object_sender_.remake(recorder_.address(), std::move(request), kTimeForTrial);
+}
+
+// Whatever comes of it, the stream then sends what is still missing.
+os::Task<> FirstBase::have_keys_made() {
+  const Entry* base = history_.latest(Piece::BASE, Step());
+  if (base == nullptr) co_return offer();
+  protocol::Store request;
+  *request.mutable_session() = session_.info;
+  *request.add_pieces() = base->piece;
+  const os::Duration timeout = session_.opened + protocol::kYouth - session_.now();
+  co_await os::attempt(object_sender_.prepare(recorder_.address(), std::move(request), timeout));
+  offer();
+}
+
+}  // namespace tickrec::uplink

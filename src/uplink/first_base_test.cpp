@@ -1,0 +1,234 @@
+#include "simulation/fake_worker.hpp"
+#include "uplink/test_rig.hpp"
+
+namespace tickrec::uplink {
+namespace {
+
+using namespace std::chrono_literals;
+using format::Piece;
+using simulation::FakeRoom;
+using simulation::FakeWorker;
+using Recipe = FakeRoom::Recipe;
+
+constexpr size_t kBaseBytes = 2'000'000;
+constexpr size_t kFewBytes = 100'000;
+
+// Three recorders, each with a worker unless `workers` says less.
+class YoungRoom : public TestRig {
+ public:
+  explicit YoungRoom(Recipe recipe = Recipe::kRepeats, int worker_count = 3)
+      : TestRig(1, kBaseBytes, recipe) {
+    universe.wires.on_request = [this](const sim::Wires::Request& request) {
+      if (request.from == "room") bytes_sent += request.payload.size();
+    };
+    while (options.recorders.size() < 3) add_machine(std::ssize(workers) < worker_count);
+    universe.run_for(3s);
+  }
+
+  void add_machine(bool has_worker) {
+    const os::Address address = fmt::format("r{}:1", options.recorders.size());
+    options.recorders.push_back(address);
+    start_recorder(address);
+    if (!has_worker) return;
+    sim::Process& process = worker_processes.emplace_back(universe, machine_of(address));
+    workers.push_back(
+        &process.start<FakeWorker>(process, machine_of(address), std::vector{address},
+                                   [this](const SessionId&) -> const FakeRoom& { return room; }));
+  }
+
+  void let_other_rooms_end_young() {
+    sim::Process other(universe, "other", protocol::Role::kRoom);
+    for (int count = 0; count < 3; ++count) {
+      protocol::Store request;
+      format::SessionInfo& session = *request.mutable_session();
+      session.set_id(protocol::new_session_id("other", universe.random()).bytes());
+      session.set_create_us(1);
+      session.set_world_bytes(4096);
+      request.set_ended(true);
+      for (const os::Address& to : options.recorders)
+        other.run(protocol::call(other.host(), to, request, 1s));
+    }
+  }
+
+  size_t keys_made() const {
+    size_t count = 0;
+    for (const FakeWorker* worker : workers) count += worker->keys_made;
+    return count;
+  }
+
+  // From one recorder alone.
+  uint64_t steps_to_rerun(const os::Address& recorder) {
+    const std::vector<Piece> pieces = pieces_on({recorder});
+    Step last;
+    for (const Piece& piece : pieces) {
+      if (piece.kind() == Piece::LOG) last = std::max(last, Step(piece.steps().last()));
+    }
+    const format::WindowPlan plan = format::plan_window(pieces, {Step(), last});
+    if (!plan.whole()) return 0;
+    EXPECT_EQ(ObjectId(plan.checkpoint().objects(0)), room.checkpoint(Step()).front().id());
+    expect_rerun(pieces, {Step(), last}, {recorder});
+    return last.number() + 1;
+  }
+
+  std::deque<sim::Process> worker_processes;
+  std::vector<FakeWorker*> workers;
+  size_t bytes_sent = 0;
+};
+
+TEST(FirstBase, IsMadeAtOnceWhereRoomsLiveLong) {
+  YoungRoom rig;
+  rig.start_uplink();
+  rig.play(2s);
+  EXPECT_EQ(rig.keys_made(), 3 * (rig.room.checkpoint(Step()).size() - 1));
+  EXPECT_LT(rig.bytes_sent, kFewBytes);
+  rig.worker_processes.clear();
+  for (const os::Address& recorder : rig.options.recorders)
+    EXPECT_GT(rig.steps_to_rerun(recorder), 0);
+}
+
+TEST(FirstBase, IsMadeForAPressAndThenNeedsNoWorker) {
+  YoungRoom rig;
+  rig.let_other_rooms_end_young();
+  rig.start_uplink();
+  rig.play(3s);
+  EXPECT_EQ(rig.keys_made(), 0);
+  const MarkId mark = rig.press();
+  rig.answer_to(mark);
+  EXPECT_LT(rig.bytes_sent, kFewBytes);
+  rig.kill_uplink();
+  rig.worker_processes.clear();
+  for (const os::Address& recorder : rig.options.recorders) {
+    rig.recorders.erase(recorder);
+    rig.universe.storage(TestRig::machine_of(recorder)).lose_power(rig.universe.random());
+    rig.start_recorder(recorder);
+  }
+  rig.universe.run_for(1s);
+  rig.expect_saved(mark);
+}
+
+TEST(FirstBase, IsSentForAPressWithoutALongWaitIfAHolderCannotMakeIt) {
+  const std::map<std::string, std::function<void(YoungRoom&)>> faults{
+      {"dead", [](YoungRoom& rig) { rig.worker_processes.pop_back(); }},
+      {"frozen", [](YoungRoom& rig) { rig.worker_processes.back().pause(); }},
+      {"slow", [](YoungRoom& rig) { rig.workers.back()->time_for_call = 5s; }},
+      {"lying", [](YoungRoom& rig) { rig.workers.back()->lies = true; }}};
+  for (const auto& [name, fault] : faults) {
+    SCOPED_TRACE(name);
+    YoungRoom rig;
+    rig.let_other_rooms_end_young();
+    rig.start_uplink();
+    rig.play(3s);
+    fault(rig);
+    const MarkId mark = rig.press();
+    rig.answer_to(mark, 400ms);
+    EXPECT_GT(rig.bytes_sent, kBaseBytes);
+    rig.expect_saved(mark);
+  }
+}
+
+TEST(FirstBase, IsSentOnlyToAHolderWithNoWorker) {
+  YoungRoom rig(Recipe::kRepeats, 2);
+  rig.start_uplink();
+  rig.play(100ms);
+  const MarkId mark = rig.press();
+  rig.answer_to(mark);
+  rig.expect_saved(mark);
+  EXPECT_THAT(rig.bytes_sent, testing::AllOf(testing::Gt(kBaseBytes), testing::Lt(2 * kBaseBytes)));
+}
+
+TEST(FirstBase, IsMadeByAHolderThatReplacesAnother) {
+  YoungRoom rig;
+  rig.add_machine(true);
+  rig.universe.run_for(3s);
+  rig.start_uplink();
+  rig.play(25s);
+  const MarkId first = rig.press();
+  rig.recorders.erase(rig.answer_to(first).holders.front());
+  const MarkId second = rig.press();
+  rig.answer_to(second);
+  rig.expect_saved(second);
+  EXPECT_LT(rig.bytes_sent, kBaseBytes / 4);
+}
+
+TEST(FirstBase, OfAnUnmarkedShortRoomIsMadeOnlyForAReader) {
+  YoungRoom rig;
+  rig.let_other_rooms_end_young();
+  rig.start_uplink();
+  rig.play(5s);
+  EXPECT_TRUE(rig.end());
+  EXPECT_LT(rig.bytes_sent, kFewBytes);
+  EXPECT_EQ(rig.keys_made(), 0);
+  for (const FakeWorker* worker : rig.workers) EXPECT_EQ(worker->worlds_hashed, 1);
+  for (const os::Address& recorder : rig.options.recorders) {
+    rig.recorders.erase(recorder);
+    rig.universe.storage(TestRig::machine_of(recorder)).lose_power(rig.universe.random());
+    rig.start_recorder(recorder);
+  }
+  rig.universe.run_for(3s);
+  for (const os::Address& recorder : rig.options.recorders)
+    EXPECT_EQ(rig.steps_to_rerun(recorder), rig.room.step().number() + 1);
+}
+
+TEST(FirstBase, IsNeverListedFromAWorkersWrongBytes) {
+  YoungRoom rig;
+  rig.let_other_rooms_end_young();
+  rig.start_uplink();
+  rig.play(5s);
+  EXPECT_TRUE(rig.end());
+  rig.workers.front()->lies = true;
+  EXPECT_THAT(rig.pieces_on({"r0:1"}), testing::IsEmpty()) << "it must not answer at all";
+  rig.workers.front()->lies = false;
+  EXPECT_GT(rig.steps_to_rerun("r0:1"), 0);
+}
+
+TEST(FirstBase, IsSentAtTheEndUnlessItsRecipeHasWorked) {
+  for (const Recipe recipe : {Recipe::kDiffers, Recipe::kRepeats}) {
+    YoungRoom rig(recipe);
+    rig.let_other_rooms_end_young();
+    if (recipe == Recipe::kRepeats) {
+      for (sim::Process& worker : rig.worker_processes) worker.pause();
+    }
+    rig.start_uplink();
+    rig.play(300ms);
+    EXPECT_TRUE(rig.end());
+    rig.worker_processes.clear();
+    for (const os::Address& recorder : rig.options.recorders)
+      EXPECT_EQ(rig.steps_to_rerun(recorder), rig.room.step().number() + 1);
+  }
+}
+
+TEST(FirstBase, WaitsNoLongerThanItsRoomIsYoung) {
+  YoungRoom rig;
+  rig.let_other_rooms_end_young();
+  rig.start_uplink();
+  rig.play(22s);
+  rig.worker_processes.clear();
+  for (const os::Address& recorder : rig.options.recorders)
+    EXPECT_GT(rig.steps_to_rerun(recorder), 0);
+}
+
+// With no workers, a room sends its base at once.
+TEST(FirstBase, ALostMachineTakesNoMoreHistoryThanIfItWereSent) {
+  const auto steps_left = [](Recipe recipe, int workers, bool are_rooms_short, os::Duration age) {
+    YoungRoom rig(recipe, workers);
+    if (are_rooms_short) rig.let_other_rooms_end_young();
+    rig.start_uplink();
+    rig.play(age);
+    rig.kill_uplink();
+    uint64_t fewest = UINT64_MAX;
+    for (const os::Address& recorder : rig.options.recorders)
+      fewest = std::min(fewest, rig.steps_to_rerun(recorder));
+    return fewest;
+  };
+  for (const os::Duration age : {1500ms, 2500ms, 10'500ms, 20'500ms}) {
+    const uint64_t if_sent = steps_left(Recipe::kRepeats, 0, false, age);
+    EXPECT_GT(if_sent, 0);
+    for (const Recipe recipe : {Recipe::kRepeats, Recipe::kDiffers}) {
+      for (const bool are_rooms_short : {false, true})
+        EXPECT_GE(steps_left(recipe, 3, are_rooms_short, age), if_sent) << age / 1ms;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tickrec::uplink

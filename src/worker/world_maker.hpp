@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/ids.hpp"
+#include "os/real_host.hpp"
+#include "os/scope.hpp"
+#include "protocol/remaking/remake.pb.h"
+
+namespace tickrec::worker {
+
+// Makes sessions' step 0 in the sandbox, for this machine's recorder (rule 44). It waits for no
+// slot, since a press may be waiting for it. The recorder checks all that it gives.
+class WorldMaker {
+ public:
+  // `on_awaited` is called whenever is_awaited() may have changed.
+  WorldMaker(os::RealHost& real, std::function<void()> on_awaited);
+  ~WorldMaker();
+
+  os::Task<protocol::MakeChunks::Reply> answer(protocol::MakeChunks request);
+  // Whether a person is waiting for a world that it has.
+  bool is_awaited() const;
+
+ private:
+  struct World;
+  // A thread cannot raise its priority, so a press does not wait for one of less.
+  using Key = std::pair<SessionId, protocol::MakeChunks::Urgency>;
+
+  std::shared_ptr<World> find_or_start(const Key& key, const protocol::MakeChunks& request);
+  os::Task<> keep(Key key, protocol::MakeChunks request);
+  os::Task<> make(World& world, const protocol::MakeChunks& request);
+
+  os::RealHost& real_;
+  std::function<void()> on_awaited_;
+  std::map<Key, std::shared_ptr<World>> worlds_;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::worker
