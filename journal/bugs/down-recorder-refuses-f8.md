@@ -1,13 +1,14 @@
-# A press is refused as "share full" while a recorder with room is down
-Kind: promise. State: open.
+# A press was refused as "share full" while a recorder with room was down
+Kind: promise. State: fixed.
 
-**Found by** a model tester. Release 0.2.0 has it too.
+**Found by** a model tester. Releases 0.2.0 and 0.3.0 have it.
 
 **How it showed.** Of three large recorders and a small full one, a large one was off for 15 s. Three of four presses were refused for good, and told to release marks, with the shares about 10% full. With no small recorder they waited, and were saved.
 Under load, 74 presses were refused in 24 s while five of nine recorders were away.
 
-**Cause.** Probably that a recorder which is down gets 3 s to restart, and then only those that answer count. That is from `docs/internals/uplink.md`: the code was not traced.
+**Cause.** A recorder that was down got 3 s to restart. After that the hold asked only whether those that had answered would do if none were full. They would, so it said "full".
 
-**Fix.** None was tried. It was found too late for a change to be tested.
+**Fix.** While the shares that answered are under 80% full, and a recorder that did not answer would complete the copies, a window's hold is unreachable. The press then waits, and its uplink logs `mark waits` with the reason.
+A room cannot tell such a recorder from an address that is gone for good, so it waits for that too, until there is room elsewhere. A flooder's press is still refused at once.
 
-**Test.** `tests/e2e/cluster/test_open_full_recorders.py::test_a_press_waits_for_a_recorder_that_is_down_though_a_small_one_has_no_room` is expected to fail.
+**Test.** `tests/e2e/cluster/test_down_recorder.py`, `Marks.APressWaitsForARecorderThatIsDownWhileTheSharesHaveRoom` and `HoldMaker.WaitsForARecorderThatIsDownWhileTheSharesHaveRoom`.

@@ -16,7 +16,10 @@ struct Candidate {
   RecorderInfo info;
   State state = State::kUntried;
   os::Time asked_at;
-  double part_sent = 0;  // Of the bytes that it lacked.
+  os::Time retry_at = os::kNever;  // Of one that has failed.
+  unsigned failures = 0;
+  bool is_hedged = false;  // It is still asked, but another is too.
+  double part_sent = 0;    // Of the bytes that it lacked.
 
   // Until a recorder has answered, its address may be all that is known.
   bool is_unknown() const { return info.machine().empty(); }
@@ -37,6 +40,7 @@ class Candidates {
   void learn_of_zone(const std::string& zone) { zones_.names.insert(zone); }
   void learn_zones(const Place::Reply& placement) { zones_.learn(placement); }
   const std::deque<Candidate>& all() const { return candidates_; }
+  std::deque<Candidate>& all() { return candidates_; }
 
   // Of those in any of these states. It lasts only until one of them answers.
   Spread spread(std::initializer_list<State> states) const;

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "base/log.hpp"
 #include "base/text.hpp"
 #include "os/scope.hpp"
 #include "protocol/candidates.hpp"
-#include "protocol/lateness.hpp"
 
 namespace tickrec::protocol {
 namespace {
@@ -15,8 +15,12 @@ using Answer = HoldResult::Answer;
 using State = Candidate::State;
 
 // A recorder restarts in about a second.
-constexpr os::Duration kFirstRetry = 1s;
-constexpr os::Duration kLongestRetry = 2s;
+constexpr os::Duration kRetry = 1s;
+// Between rounds. A tester is waiting, so the pauses stay short.
+constexpr os::Duration kFirstPause = 200ms;
+constexpr os::Duration kLongestPause = 1s;
+constexpr int kPatiencesOfSlow = 6;
+constexpr int kPatiencesOfSilence = 8;
 // Before saying "full", for recorders that may have room and be restarting.
 constexpr os::Duration kRestartWait = 3s;
 // For gateways to move marks out of the way of a large one: a little under the second in which a
@@ -39,36 +43,44 @@ constexpr size_t kMaxAsked = 32;
 constexpr uint32_t kPlacedAtOnce = 8;
 constexpr int kPlacingPatiences = 8;
 
-class Attempt {
+// What the recorders say when each is asked once, or until it answers. It repeats nothing and waits
+// for nothing by itself: make_hold() drives it.
+class Round {
  public:
-  Attempt(ObjectSender& object_sender, HoldOrder order)
+  // If repair is ignored, the copies that are under way were made for this hold.
+  Round(ObjectSender& object_sender, HoldOrder order, bool minds_repair)
       : object_sender_(object_sender),
         host_(object_sender.host()),
         order_(std::move(order)),
         candidates_(order_.copies, order_.zones),
+        deadline_(host_.loop.now() + order_.timeout),
+        hope_until_(std::min(deadline_, host_.loop.now() + kRestartWait)),
+        minds_repair_(minds_repair),
         changed_(host_.loop),
         tasks_(host_.loop) {
     for (const RecorderInfo& info : order_.candidates) candidates_.learn(info);
   }
 
-  // The copies that are under way were made for this hold, and have had their time.
-  void ignore_repair() { minds_repair_ = false; }
+  // Asks whoever is due. Gives the time at which to call it again, or nothing if the round is over.
+  std::optional<os::Time> advance() {
+    const os::Time now = host_.loop.now();
+    if (decided_ || candidates_.suffice({State::kHeld}) || now >= deadline_) return std::nullopt;
+    os::Time next = deadline_;
+    for (Candidate& candidate : candidates_.all())
+      next = std::min({next, retry_if_due(candidate), pass_over_if_slow(candidate)});
+    ask_enough();
+    if (is_past_its_limit()) return std::nullopt;
+    if (searching_ || candidates_.spread({State::kAsked, State::kStalled}).machines() > 0)
+      return next;
+    const bool has_hope = is_full_unless_one_returns() || is_full_until_repair_is_done();
+    if (!has_hope || now >= hope_until_) return std::nullopt;
+    return std::min(next, hope_until_);
+  }
+  os::Signal& changed() { return changed_; }
 
-  os::Task<HoldResult> run() {
-    const os::Time deadline = host_.loop.now() + order_.timeout;
-    const os::Time hope_until = std::min(deadline, host_.loop.now() + kRestartWait);
-    while (!decided_ && !candidates_.suffice({State::kHeld}) && host_.loop.now() < deadline) {
-      ask_enough();
-      if (is_past_its_limit()) break;
-      os::Time give_up = deadline;
-      if (!searching_ && candidates_.spread({State::kAsked, State::kStalled}).machines() == 0) {
-        const bool has_hope = is_full_unless_one_returns() || is_full_until_repair_is_done();
-        if (!has_hope || host_.loop.now() >= hope_until) break;
-        give_up = hope_until;
-      }
-      co_await changed_.wait_until(give_up);
-    }
+  os::Task<HoldResult> finish() {
     conclude();
+    tasks_.cancel();
     if (result_.held() && order_.hold.purpose() == format::Hold::WINDOW) co_await ask_for_release();
     co_return std::move(result_);
   }
@@ -77,7 +89,6 @@ class Attempt {
   // A mark is listed from its first copy, and its last holder may not have heard of a release yet.
   os::Task<> ask_for_release() {
     if (result_.is_released || host_.loop.now() - kTimeToRelease < first_held_) co_return;
-    tasks_.cancel();
     Keep again;
     *again.mutable_hold() = order_.hold;
     os::Group<os::Address, Keep::Reply> calls(host_.loop);
@@ -108,8 +119,7 @@ class Attempt {
       next->state = State::kAsked;
       next->asked_at = host_.loop.now();
       result_.asked.push_back(next->info.address());
-      tasks_.spawn(ask(*next));
-      tasks_.spawn(watch(*next, order_.patience));
+      tasks_.spawn(ask_and_watch(*next));
     }
   }
 
@@ -150,33 +160,56 @@ class Attempt {
     }
   }
 
-  // A recorder that fails is replaced, but asked again too: it may be back, with the objects,
-  // before its replacement has them.
+  os::Task<> ask_and_watch(Candidate& candidate) {
+    os::Scope beside(host_.loop);
+    beside.spawn(watch(candidate));
+    co_await ask(candidate);
+  }
+
   os::Task<> ask(Candidate& candidate) {
+    const bool is_retry = candidate.state == State::kFailed;
+    if (is_retry && order_.urgency != Urgency::kAwaited) co_await host_.budget.wait_to_retry();
     const OnProgress on_progress = [&](double part) {
       candidate.part_sent = part;
       if (order_.on_progress) order_.on_progress(candidates_.part_sent());
     };
-    for (Backoff backoff(kFirstRetry, kLongestRetry);;) {
-      Keep request;
-      *request.mutable_hold() = order_.hold;
-      request.set_borrow(order_.borrow);
-      request.set_saved_window(order_.saved_window);
-      request.set_up_to_percent(order_.up_to_percent);
-      for (const Bytes& object : order_.attached) request.add_objects(object);
-      auto delivery = object_sender_.deliver(candidate.info.address(), std::move(request),
-                                             order_.urgency, on_progress);
-      auto reply = co_await os::attempt(std::move(delivery));
-      changed_.notify();
-      if (reply) co_return take(candidate, *reply);
-      last_error_ = reply.error().what();
-      if (reply.error().cause() == Cause::kDenied) {
-        denial_ = last_error_;
-        denied_by_.insert(candidate.machine());
-      }
-      give_up_on(candidate, State::kFailed);
-      co_await backoff.wait(host_);
+    Keep request;
+    *request.mutable_hold() = order_.hold;
+    request.set_borrow(order_.borrow);
+    request.set_saved_window(order_.saved_window);
+    request.set_up_to_percent(order_.up_to_percent);
+    for (const Bytes& object : order_.attached) request.add_objects(object);
+    auto delivery = object_sender_.deliver(candidate.info.address(), std::move(request),
+                                           order_.urgency, on_progress);
+    auto reply = co_await os::attempt(std::move(delivery));
+    changed_.notify();
+    if (reply) co_return take(candidate, *reply);
+    last_error_ = reply.error().what();
+    if (reply.error().cause() == Cause::kDenied) {
+      denial_ = last_error_;
+      denied_by_.insert(candidate.machine());
     }
+    candidate.state = State::kFailed;
+    put_off_retry(candidate);
+    if (!is_busy(reply.error())) report_trouble(candidate);
+  }
+
+  void put_off_retry(Candidate& candidate) {
+    const os::Duration pause = candidate.failures++ == 0 ? kRetry : 2 * kRetry;
+    candidate.retry_at = host_.loop.now() + pause - host_.random.up_to(pause / 2);
+  }
+
+  // A recorder that fails is replaced, but asked again too: it may be back, with the objects,
+  // before its replacement has them. Returns when that is next due.
+  os::Time retry_if_due(Candidate& candidate) {
+    if (host_.loop.now() < candidate.retry_at) return candidate.retry_at;
+    if (order_.urgency == Urgency::kAwaited && !host_.budget.take_hedge()) {
+      put_off_retry(candidate);
+    } else {
+      candidate.retry_at = os::kNever;
+      tasks_.spawn(ask(candidate));
+    }
+    return candidate.retry_at;
   }
 
   void take(Candidate& candidate, const Keep::Reply& reply) {
@@ -196,7 +229,7 @@ class Attempt {
 
     if (reply.answer() == Keep::Reply::HELD) {
       candidate.state = State::kHeld;
-      lateness_.note_held(host_.loop.now() - candidate.asked_at);
+      longest_hold_ = std::max(longest_hold_, host_.loop.now() - candidate.asked_at);
       result_.holders.push_back(candidate.info);
       first_held_ = std::min(first_held_, host_.loop.now());
       result_.is_released |= reply.binned();
@@ -221,27 +254,58 @@ class Attempt {
   }
 
   // A stalled recorder is replaced, but still counts if it answers after all.
-  os::Task<> watch(Candidate& candidate, os::Duration patience) {
-    const auto waited = [&] { return host_.loop.now() - candidate.asked_at; };
-    co_await os::sleep(host_.loop, patience);
-    while (candidate.state == State::kAsked) {
-      const bool alone = result_.holders.size() + 1 >= order_.copies;
-      if (another_may_be_faster() && lateness_.is_slow(waited(), patience, alone)) break;
-      const os::Time pinged_at = host_.loop.now();
-      auto pong = co_await os::attempt(call(host_, candidate.info.address(), Ping(), patience));
-      if (pong) {
-        first_heard_ = std::min(first_heard_, host_.loop.now());
-        if (pong->disk_stalled() && order_.urgency == Urgency::kAwaited) break;
-        if (candidate.state == State::kAsked) lateness_.note_alive(waited());
-      } else if (lateness_.is_silent(waited(), patience, first_heard_ <= pinged_at)) {
-        break;
-      }
-      co_await os::sleep_until(host_.loop, pinged_at + patience);
-    }
-    if (candidate.state != State::kAsked) co_return;
-    order_.patience = std::max(order_.patience, 2 * patience);
-    give_up_on(candidate, State::kStalled);
+  os::Task<> watch(Candidate& candidate) {
+    const os::Address address = candidate.info.address();
+    do {
+      co_await until_silent(host_, address, order_.patience);
+      while (is_owed(candidate) && host_.loop.now() < replacement_time(candidate))
+        co_await changed_.wait_until(replacement_time(candidate));
+      if (!is_owed(candidate)) co_return;
+    } while (host_.detector.health(address) != os::Health::kSilent);
+    candidate.state = State::kStalled;
+    candidate.is_hedged = false;
+    report_trouble(candidate);
     changed_.notify();
+  }
+
+  // Of a silent one. While the others are late too, one more base would make them later still.
+  os::Time replacement_time(const Candidate& candidate) const {
+    const os::Duration longest = kPatiencesOfSilence * order_.patience;
+    if (result_.holders.empty()) return candidate.asked_at + longest;
+    return candidate.asked_at +
+           std::min(longest, host_.detector.slow_after(candidate.info.address(), order_.patience,
+                                                       longest_hold_));
+  }
+
+  // It has not answered, and has not been reported.
+  static bool is_owed(const Candidate& candidate) {
+    return candidate.state == State::kAsked ||
+           (candidate.state == State::kStalled && candidate.is_hedged);
+  }
+
+  // The same for one that is alive, and far slower than the others. Returns when it would be.
+  os::Time pass_over_if_slow(Candidate& candidate) {
+    if (!is_owed(candidate) || !another_may_be_faster()) return os::kNever;
+    const os::Time now = host_.loop.now();
+    const bool alone = result_.holders.size() + 1 >= order_.copies;
+    const auto late_at = [&](os::Duration least) {
+      return candidate.asked_at +
+             host_.detector.slow_after(candidate.info.address(), least, longest_hold_, alone);
+    };
+    const os::Time slow_at = late_at(kPatiencesOfSlow * order_.patience);
+    if (!candidate.is_hedged) {
+      const os::Time hedge_at =
+          alone && order_.hedge_after ? std::min(slow_at, late_at(*order_.hedge_after)) : slow_at;
+      if (now < hedge_at) return hedge_at;
+      if (!host_.budget.take_hedge()) return now + kRetry;
+      candidate.state = State::kStalled;
+      candidate.is_hedged = true;
+    }
+    if (now < slow_at) return slow_at;
+    candidate.is_hedged = false;
+    if (host_.detector.health(candidate.info.address()) != os::Health::kBusy)
+      report_trouble(candidate);
+    return os::kNever;
   }
 
   bool another_may_be_faster() const {
@@ -249,8 +313,7 @@ class Attempt {
            !object_sender_.pacer().link_is_narrow();
   }
 
-  void give_up_on(Candidate& candidate, State state) const {
-    candidate.state = state;
+  void report_trouble(const Candidate& candidate) const {
     if (order_.on_trouble) order_.on_trouble(candidate.info.address());
   }
 
@@ -276,6 +339,13 @@ class Attempt {
 
   bool is_full_unless_one_returns() const {
     return any_full() && candidates_.suffice({State::kHeld, State::kFailed});
+  }
+
+  // It would be saved if that one were up, and nobody should release marks to make up for it.
+  bool is_waiting_for_one_with_room() const {
+    return format::is_window(order_.hold.purpose()) && order_.up_to_percent == 0 && any_full() &&
+           candidates_.suffice({State::kHeld, State::kAsked, State::kStalled, State::kFailed}) &&
+           shares_are_under(kFullPercent);
   }
 
   // After disks are emptied or added, a few recorders are full and the rest are being filled. Only
@@ -326,6 +396,12 @@ class Attempt {
           Answer::kUnreachable,
           "some recorders are full, and marks are still being copied to others; try again soon");
     }
+    if (is_waiting_for_one_with_room()) {
+      return decide(Answer::kUnreachable,
+                    fmt::format("some recorders are full, and another does not answer ({}); see "
+                                "`tickrec status`",
+                                last_error_));
+    }
     if (suffice_but_for_shares() && is_room_uneven()) {
       result_.only_uneven = true;
       return decide(
@@ -358,13 +434,15 @@ class Attempt {
   os::Host& host_;
   HoldOrder order_;
   Candidates candidates_;
+  const os::Time deadline_;
+  const os::Time hope_until_;
+  const bool minds_repair_;
   os::Time first_heard_ = os::kNever;  // From any recorder.
   os::Time first_held_ = os::kNever;
-  Lateness lateness_;
+  os::Duration longest_hold_{};
   bool searching_ = false;
   bool has_asked_for_zones_ = false;
   bool decided_ = false;
-  bool minds_repair_ = true;
   bool settling_ = false;
   uint64_t all_held_bytes_ = 0;
   uint64_t all_share_bytes_ = 0;
@@ -378,6 +456,13 @@ class Attempt {
   os::Signal changed_;
   os::Scope tasks_;
 };
+
+os::Duration time_to_make_room(const HoldOrder& order) {
+  os::Duration time = kRoomWait;
+  for (const format::Piece& piece : order.hold.pieces())
+    time += kRoomWaitPerByte * static_cast<int64_t>(piece.bytes());
+  return std::min(time, order.timeout);
+}
 
 os::Task<std::vector<os::Address>> append_everywhere(os::Host& host, Append request,
                                                      std::vector<os::Address> recorders) {
@@ -419,23 +504,36 @@ void HoldResult::require_held() const {
 
 os::Task<HoldResult> make_hold(ObjectSender& object_sender, HoldOrder order) {
   TICKREC_ASSERT(order.copies > 0 && order.hold.id().size() == HoldId::kSize);
-  os::Loop& loop = object_sender.host().loop;
-  os::Duration room_wait = kRoomWait;
-  for (const format::Piece& piece : order.hold.pieces())
-    room_wait += kRoomWaitPerByte * static_cast<int64_t>(piece.bytes());
-  const os::Time last_try = loop.now() + std::min(room_wait, order.timeout);
-  for (std::vector<os::Address> asked;; co_await os::sleep(loop, kRoomPoll)) {
-    Attempt attempt(object_sender, order);
-    if (!asked.empty()) attempt.ignore_repair();
-    HoldResult result = co_await attempt.run();
+  os::Host& host = object_sender.host();
+  os::Time last_poll_for_room = host.loop.now() + time_to_make_room(order);
+  Backoff backoff(kFirstPause, kLongestPause);
+  std::vector<os::Address> asked;
+  bool has_said_why = false;
+  for (auto round = std::make_unique<Round>(object_sender, order, true);;) {
+    if (const std::optional<os::Time> next = round->advance()) {
+      co_await round->changed().wait_until(*next);
+      continue;
+    }
+    HoldResult result = co_await round->finish();
     for (const os::Address& address : result.asked) {
       if (std::ranges::count(asked, address) == 0) asked.push_back(address);
     }
-    if (result.only_uneven && format::is_window(order.hold.purpose()) &&
-        loop.now() + kRoomPoll <= last_try)
-      continue;
-    result.asked = std::move(asked);
-    co_return result;
+    const bool polls_for_room = result.only_uneven && format::is_window(order.hold.purpose()) &&
+                                host.loop.now() + kRoomPoll <= last_poll_for_room;
+    if (polls_for_room) {
+      co_await os::sleep(host.loop, kRoomPoll);
+    } else if (result.answer == Answer::kUnreachable && order.renew) {
+      if (order.urgency == Urgency::kAwaited && !std::exchange(has_said_why, true))
+        log::info("mark waits", "mark", to_hex(order.hold.mark().id()), "why", result.problem);
+      co_await backoff.wait(host);
+      if (order.urgency != Urgency::kAwaited) co_await host.budget.wait_to_retry();
+      co_await order.renew(order);
+      last_poll_for_room = host.loop.now() + time_to_make_room(order);
+    } else {
+      result.asked = std::move(asked);
+      co_return result;
+    }
+    round = std::make_unique<Round>(object_sender, order, !polls_for_room);
   }
 }
 

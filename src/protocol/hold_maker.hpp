@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -36,11 +37,16 @@ struct HoldOrder {
   Bytes saved_window;           // As in Keep.
   // Only an awaited hold replaces a recorder for being slower than the others.
   Urgency urgency = Urgency::kAwaited;
-  os::Duration timeout = std::chrono::seconds(60);
-  // A recorder that has not answered in this time is pinged, and is replaced if the ping takes as
-  // long again, or up to eight times as long if the others are late too. Its replacement may need a
-  // whole base, so one that is merely busy is waited for.
+  os::Duration timeout = std::chrono::seconds(60);  // Of one round. Its answers count no longer.
+  // The least that the detector gives a recorder to show that it is alive. Its replacement may need
+  // a whole base, so one that is merely slow gets six times as long.
   os::Duration patience = std::chrono::milliseconds(75);
+  // Optional. A last copy that takes this long is also asked of one more recorder, if the budget
+  // allows. That is no trouble.
+  std::optional<os::Duration> hedge_after;
+  // Optional. With it the answer is never kUnreachable. It ends when another round is worth trying,
+  // and may give the order other candidates and zones.
+  std::function<os::Task<>(HoldOrder&)> renew;
   // Optional. Told at once of each recorder that fails or falls silent.
   std::function<void(const os::Address&)> on_trouble;
   OnProgress on_progress;  // Optional. Of all the copies together.
@@ -77,7 +83,8 @@ struct HoldResult {
 
 // Asks `copies` recorders at once, and brings in another for each that is full, fails or falls
 // silent. If a window's room is only on too few machines, it waits a moment for marks to move. It
-// never withdraws anything.
+// never withdraws anything. All that a hold repeats is decided in one loop: the detector says who
+// is slow or silent, and the budget pays for hedges and retries (rules 39 and 40).
 os::Task<HoldResult> make_hold(ObjectSender& object_sender, HoldOrder order);
 
 // Ends a hold that was never acknowledged and never will be. Returns the recorders that did not

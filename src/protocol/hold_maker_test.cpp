@@ -341,6 +341,36 @@ TEST_F(HoldMaker, DoesNotSayFullWhileARecorderWithRoomRestarts) {
   EXPECT_THAT(machines(make()), UnorderedElementsAre("a", "b", "restarting"));
 }
 
+TEST_F(HoldMaker, WaitsForARecorderThatIsDownWhileTheSharesHaveRoom) {
+  ScriptedRecorder& a = add("a");
+  ScriptedRecorder& b = add("b");
+  ScriptedRecorder& down = add("down");
+  add("full").answer = Keep::Reply::SHARE_FULL;
+  down.refusals = 1000;
+  EXPECT_EQ(make().answer, Answer::kShareFull);
+  a.held_bytes = b.held_bytes = 100;
+  EXPECT_EQ(make().answer, Answer::kUnreachable);
+  int rounds = 0;
+  order.renew = [&](HoldOrder&) -> os::Task<> {
+    if (++rounds == 5) down.refusals = 0;
+    co_return;
+  };
+  EXPECT_THAT(machines(make()), UnorderedElementsAre("a", "b", "down"));
+}
+
+TEST_F(HoldMaker, AsksAFourthEarlyIfTheBudgetAllowsAndCallsThatNoTrouble) {
+  for (const char* name : {"a", "b"}) add(name);
+  add("slow").sync_time = 400ms;
+  add("c");
+  order.hedge_after = 150ms;
+  order.on_trouble = [](const os::Address& address) { ADD_FAILURE() << address; };
+  EXPECT_THAT(machines(make()), UnorderedElementsAre("a", "b", "c"));
+  maker.host().timings.retries_per_second = maker.host().timings.retries_per_answer = 0.0001;
+  while (maker.host().budget.take_hedge()) {
+  }
+  EXPECT_THAT(machines(make()), UnorderedElementsAre("a", "b", "slow"));
+}
+
 TEST_F(HoldMaker, BelievesThatATokenIsBadOnlyIfSeveralSaySoAndNoneAcceptsIt) {
   const auto deny = [](ScriptedRecorder& recorder) {
     recorder.refusals = 1000;

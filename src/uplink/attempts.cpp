@@ -11,7 +11,7 @@ using protocol::HoldResult;
 
 // After this long a press starts again, with the recorders that the streams have found meanwhile.
 constexpr os::Duration kRound = 10s;
-// A tester is waiting, so the pauses stay short.
+// Between the rounds of a withdrawal.
 constexpr os::Duration kFirstRetry = 200ms;
 constexpr os::Duration kLongestRetry = 1s;
 // Nobody waits for a follow-up, and it may have much to upload.
@@ -21,6 +21,8 @@ constexpr os::Duration kFirstBasePatience = 300ms;
 // And it would need the whole world again. A ping queues behind megabytes of that on a full core.
 constexpr os::Duration kPatiencePerWorldByte = 15ns;
 constexpr os::Duration kLongestPatience = 1s;
+// To make or receive, hash and sync what a recorder lacks.
+constexpr os::Duration kReplacingPerByte = 10ns;
 // Once one recorder has a withdrawal, the gateways pass it on.
 constexpr int kWithdrawalRounds = 5;
 // Of a share, for the shortcuts of a flooder's last marks. Recorders keep as much for everyone's.
@@ -38,21 +40,13 @@ Attempts::Attempts(LiveSession& session, History& history, RecorderPool& pool, S
       record_(record) {}
 
 os::Task<std::optional<HoldResult>> Attempts::settle(Hold::Purpose purpose, Draft draft) {
-  std::set<os::Address> asked;
-  protocol::Backoff backoff(kFirstRetry, kLongestRetry);
   while (record_.has_attempt() || start(purpose, draft())) {
     HoldResult result = co_await protocol::make_hold(object_sender_, order());
     if (result.held()) {
       for (const RecorderInfo& holder : result.holders) pool_.prefer(holder);
       co_return result;
     }
-    asked.insert(result.asked.begin(), result.asked.end());
-    if (result.answer == HoldResult::Answer::kUnreachable) {
-      co_await backoff.wait(session_.host);
-      co_await wait_for_recorders();
-      continue;
-    }
-    withdraw(std::exchange(asked, {}));
+    withdraw({result.asked.begin(), result.asked.end()});
     if (result.answer == HoldResult::Answer::kEnded) record_.clear_holders();
     if (result.answer != HoldResult::Answer::kObjectsGone) co_return result;
     gone_.insert(result.gone.begin(), result.gone.end());
@@ -77,6 +71,7 @@ protocol::HoldOrder Attempts::order() {
                             .candidates = streams_.candidates(),
                             .more = std::bind_front(&RecorderPool::more_for_hold, &pool_),
                             .zones = pool_.zones()};
+  order.renew = std::bind_front(&Attempts::renew, this);
   order.up_to_percent = record_.share_percent();
   if (order.up_to_percent > 0 && order.hold.purpose() == Hold::SHORTCUT)
     order.up_to_percent += kShortcutsPercent;
@@ -97,6 +92,11 @@ protocol::HoldOrder Attempts::order() {
     const auto bytes = static_cast<int64_t>(session_.info.world_bytes());
     order.patience = std::min(kFirstBasePatience + kPatiencePerWorldByte * bytes, kLongestPatience);
   }
+  // By then a fourth recorder could have had all of it, so to wait on is the greater risk.
+  os::Duration replacing{};
+  for (const format::Piece& piece : order.hold.pieces())
+    replacing += kReplacingPerByte * static_cast<int64_t>(piece.bytes());
+  order.hedge_after = std::max(2 * order.patience, replacing);
   order.on_progress = [this](double part) { part_sent_ = std::max(part_sent_, part); };
   order.on_trouble = std::bind_front(&Streams::suspect, &streams_);
   if (!record_.unfinished_run().empty()) order.attached.push_back(record_.unfinished_run());
@@ -107,10 +107,11 @@ protocol::HoldOrder Attempts::order() {
 }
 
 // The streams never stop trying, so they are the first to know when it is worth asking again.
-os::Task<> Attempts::wait_for_recorders() {
+os::Task<> Attempts::renew(protocol::HoldOrder& stale) {
   const os::Time deadline = session_.now() + kRound;
   while (!streams_.flowing() && session_.now() < deadline)
     co_await streams_.changed().wait_until(deadline);
+  stale = order();
 }
 
 void Attempts::withdraw(const std::set<os::Address>& asked) {

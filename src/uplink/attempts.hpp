@@ -43,7 +43,7 @@ class Attempts {
  private:
   bool start(format::Hold::Purpose purpose, std::optional<format::Hold> hold);
   protocol::HoldOrder order();
-  os::Task<> wait_for_recorders();
+  os::Task<> renew(protocol::HoldOrder& stale);
   void withdraw(const std::set<os::Address>& asked);
 
   LiveSession& session_;

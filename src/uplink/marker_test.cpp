@@ -329,7 +329,6 @@ TEST_F(Marks, SpillToOtherRecordersUntilNoThreeHaveRoom) {
 
 TEST_F(Marks, ARefusalWaitsForNoRepairWhileEveryGatewayIsDown) {
   recorder_options.gateways = options.gateways = {"gateway:1"};
-  options.recorders = {"down1:1", "down2:1"};
   start_all(3);
   play(30s);
   answer_to(press());  // An empty recorder would expect new gateways.
@@ -343,7 +342,25 @@ TEST_F(Marks, ARefusalWaitsForNoRepairWhileEveryGatewayIsDown) {
   start_recorder("r2:1");
   const os::Time restarted = universe.now();
   EXPECT_EQ(answer_to(mark, 1min).reason, "share_full");
-  EXPECT_LT((universe.now() - restarted) / 1ms, 3000) << "the wait for the two that are down";
+  EXPECT_LT((universe.now() - restarted) / 1ms, 3000);
+}
+
+TEST_F(Marks, APressWaitsForARecorderThatIsDownWhileTheSharesHaveRoom) {
+  start_all(4);
+  play(30s);
+  answer_to(press());
+  recorders.erase("r2:1");
+  const double usual_share = std::exchange(recorder_options.mark_share, 0.0001);
+  start_recorder("r1:1");
+  play(20s);
+
+  const MarkId mark = press();
+  play(30s);
+  EXPECT_FALSE(answers.contains(mark));
+  recorder_options.mark_share = usual_share;
+  start_recorder("r2:1");
+  answer_to(mark, 5s);
+  expect_saved(mark);
 }
 
 // Another thread made the press, so the room could not yet tell it of the obstacle.

@@ -10,19 +10,6 @@ from test_full_backup import small_disk  # noqa: F401
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
 
-def test_a_press_waits_for_a_recorder_that_is_down_though_a_small_one_has_no_room(tmp_path):
-    with contextlib.closing(Cluster(tmp_path / "cluster", recorders=3, gateways=1)) as cluster:
-        cluster.recorders.append(cluster.add("recorder", budget="100MB", mark_share=0.01))
-        large = cluster.start().recorders[0]
-        large.kill()
-        room = cluster.room("--mark", 10, "--world-mb", 4, "--unique-percent", 100)
-        with contextlib.suppress(AssertionError):
-            wait_until(lambda: room.events("answer"), "it is refused")
-        large.start()
-        [answer] = room.wait_for("answer")
-        assert "mark" in answer, answer
-
-
 def test_edits_leave_room_for_releases_on_a_full_disk_that_holds_little(
         tmp_path, small_disk):  # noqa: F811
     def fill():
