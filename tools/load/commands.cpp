@@ -11,6 +11,7 @@
 #include "load/isolation.hpp"
 #include "load/network_fault.hpp"
 #include "load/targets.hpp"
+#include "load/time_tables.hpp"
 #include "protocol/settings.hpp"
 
 namespace tickrec::load {
@@ -101,7 +102,8 @@ RunFacts facts_of(const WorkloadChoice& choice, const Run& run) {
                                 workload.has(Kind::kCorrupt),
                  .lead_s = workload.marks.lead_s};
   for (const RoomGroup& group : workload.rooms)
-    facts.groups.push_back({group.game, group.heavy(), group.compressed_mb()});
+    facts.groups.push_back(
+        {group.game, group.heavy(), group.compressed_mb(), group.dirty_pattern == "sweep"});
   for (const Json& fault : owner_schedule(workload, run.layout)) {
     for (const Machine machine : fault["machines"]) facts.doomed.push_back(machine);
   }
@@ -115,7 +117,7 @@ Json read_json(const fs::path& file) {
 }
 
 TickRule tick_rule(const ReportChoice& choice) {
-  TickRule rule{.enforced = choice.enforce_tick};
+  TickRule rule{.enforced = choice.enforce_tick, .answered_is_enforced = choice.enforce_answered};
   for (const fs::path& file : choice.pooled) {
     const Json earlier = read_json(file);
     if (!earlier.contains("control"))
@@ -128,7 +130,7 @@ TickRule tick_rule(const ReportChoice& choice) {
 int conclude(Json report, const ReportChoice& choice) {
   const std::vector<Gate> gates = judge_gates(report, tick_rule(choice));
   report["gates"] = gates;
-  fmt::print("{}", summary(report, gates));
+  fmt::print("{}", summary(report, gates) + time_tables(report));
   // One machine's report is for merging, and must be small. A whole run's is for reading.
   const int indent = report.contains("parts") ? -1 : 1;
   if (!choice.file.empty())

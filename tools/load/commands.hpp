@@ -21,6 +21,7 @@ struct ReportChoice {
   std::filesystem::path file;                 // Empty: only the summary.
   std::vector<std::filesystem::path> pooled;  // Earlier runs' reports, for the Tick gate.
   bool enforce_tick = true;
+  bool enforce_answered = true;
 };
 
 struct RunChoice {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.hpp"
+#include "load/gateway_watch.hpp"
 #include "load/prefill.hpp"
 #include "load/session_audit.hpp"
 
@@ -44,10 +45,6 @@ os::Task<std::vector<Part>> Driver::run() {
   if (run_.options.recorded) co_await audit();
   if (run_.layout.separate()) {
     check_owner_came();
-    if (run_.now_s() > closes_s()) {
-      run_.findings.fault(run_.findings.cluster, "out_of_time",
-                          "the audit outlasted the other machines' servers: raise --audit-s");
-    }
     scope_.cancel();
     co_await mirror(true);
     co_await wait_for_other_audits();
@@ -73,6 +70,7 @@ os::Task<> Driver::set_up() {
   events_.catch_up();
   log::info("starting servers and control rooms");
   co_await servers_.start();
+  if (run_.options.recorded && run_.layout.is_observer()) scope_.spawn(time_ledgers_start(run_));
   co_await rooms_.measure_controls();
   co_await peers_.meet();
   if (run_.options.recorded && run_.joined_s == 0) {
@@ -122,9 +120,24 @@ os::Task<> Driver::audit() {
     co_await run_.sleep_until(audit_starts_s(turn));
   }
   log::info("audit");
+  // On separate machines the other servers stop then. Half of the time is kept for asking holders.
+  const os::Time began = run_.loop().now();
+  const os::Time deadline = run_.layout.separate() ? run_.at(closes_s()) : os::kNever;
+  os::Group<int> auditing(run_.loop());
+  auditing.add(0, audit_all(began + (deadline - began) / 2));
+  auto finished = co_await auditing.next(deadline);
+  if (finished && !finished->outcome) throw Error(finished->outcome.error());
+  if (!finished) {
+    run_.findings.fault(run_.findings.cluster, "out_of_time",
+                        "the audit outlasted the other machines' servers: raise --audit-s");
+  }
+  judge_.count_unchecked();
+}
+
+os::Task<> Driver::audit_all(os::Time lists_until) {
   co_await judge_.settle();
   run_.is_auditing = true;
-  co_await judge_.audit(events_.times_s());
+  co_await judge_.audit(events_.times_s(), lists_until);
   co_await audit_sessions(run_, rooms_, judge_.reruns(), evictions_);
   co_await events_.finish_repairs();
 }

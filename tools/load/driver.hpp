@@ -19,6 +19,7 @@ class Driver {
   os::Task<> set_up();
   os::Task<> load();
   os::Task<> audit();
+  os::Task<> audit_all(os::Time lists_until);
 
   bool rejoins() const;
   // On separate machines: when the audit starts, and when the servers stop at the latest.

@@ -50,7 +50,9 @@ void Faults::warn_rooms_of(Machine recorder, double for_s) {
   const os::HostAndPort where = run_.layout.endpoint(recorder, Port::kRecorder);
   const Endpoint victim{ip_of(where.host), where.port};
   for (const auto& [room, connection] : surveyed_) {
-    if (connection.remote == victim) presses_.note_fault(*room, run_.now_s() + for_s + kFailoverS);
+    if (connection.remote != victim) continue;
+    presses_.note_fault(*room, run_.now_s() + for_s + kFailoverS);
+    if (for_s > kSurveyLeadS) presses_.note_cut_off(*room, run_.now_s() + for_s);
   }
 }
 
@@ -101,7 +103,10 @@ void Faults::strike_room(const Event& event, Role role, uint64_t rank) {
   if (!room) return;
   const bool cuts_it_off = role == Role::kUplink || event.kind == Kind::kPause ||
                            event.kind == Kind::kPartition || event.kind == Kind::kSlow;
-  if (cuts_it_off) presses_.note_fault(*room, std::max(until_s, run_.now_s()) + kFailoverS);
+  if (cuts_it_off) {
+    presses_.note_fault(*room, until_s + kFailoverS);
+    presses_.note_cut_off(*room, until_s);
+  }
   switch (event.kind) {
     case Kind::kLoseLog:
       return room->signal(Role::kRoom, SIGUSR1);

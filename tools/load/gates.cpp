@@ -53,6 +53,21 @@ Gate shedding_gate(const Json& report) {
       .or_else(account);
 }
 
+Gate answered_gate(const Json& report, bool enforced) {
+  constexpr double kMostUnanswered = 0.001;
+  const double excused = figure(report, "unanswered_while_cut_off");
+  const double owed = presses_with_room(report) + figure(report, "refused/share_full") - excused;
+  const double missing = figure(report, "unanswered") - excused;
+  const std::string account = fmt::format("{} of {} presses had no answer in 10 s", missing, owed);
+  Gate gate = GateCheck(report, "Answered")
+                  .needs(missing <= kMostUnanswered * owed, account)
+                  .none_of({"marks_listed_late", "unlisted_marks"})
+                  .or_else(account + ", and every saved mark was listed in time");
+  // A mark that the audit finds in no list is wrong at any speed.
+  gate.enforced = enforced || figure(report, "unlisted_marks") > 0;
+  return gate;
+}
+
 // Part 1 is capture-bench's.
 Gate judge_tick(const Json& report, const TickRule& rule) {
   GateCheck check(report, "Tick");
@@ -126,6 +141,7 @@ std::vector<Gate> judge_gates(const Json& report, const TickRule& tick) {
       GateCheck(report, "Exact")
           .none_of({"hash_mismatches", "wrong_patch_reports", "wrong_windows"})
           .or_else(fmt::format("{} re-runs, {} patched", count("reruns"), count("patched_reruns"))),
+      answered_gate(report, tick.answered_is_enforced),
       GateCheck(report, "Durable")
           .none_of({"lost_marks", "unchecked_marks", "too_few_copies", "releases_undone"})
           .needs(count("repair_ms/max") <= 1000 * kRepairPromiseS, repair)

@@ -19,6 +19,7 @@ struct Gate {
 
 struct TickRule {
   bool enforced = true;
+  bool answered_is_enforced = true;
   std::vector<int64_t> earlier_excess;  // The excess_slow_steps() of runs that are pooled.
 };
 

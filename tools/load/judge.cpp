@@ -42,7 +42,8 @@ os::Task<Judge::Verdict> Judge::hand_over(Mark mark) {
   const Json entry{{"mark", mark}, {"machine", desk}};
   const std::optional<Json> reply = co_await peers_.tell(desk, "mark", entry);
   if (!reply) co_return Verdict{.rerun = true};
-  co_return Verdict{reply->at("rerun"), reply->at("exact")};
+  co_return Verdict{reply->at("rerun"), reply->at("exact"),
+                    reply->value("phases_ms", PhaseTimes())};
 }
 
 os::Task<Json> Judge::take_mark(Json entry) {
@@ -71,6 +72,7 @@ os::Task<Json> Judge::take_mark(Json entry) {
   if (draws.percent(kReopenedPercent) && reopened_s < run_.workload.duration_s)
     scope_.spawn(rerun_again(held, reopened_s, "reopened_mark_ms"));
   reply["exact"] = result.exact;
+  reply["phases_ms"] = result.phases_ms;
   co_return reply;
 }
 

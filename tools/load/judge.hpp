@@ -25,6 +25,7 @@ class Judge {
   struct Verdict {
     bool rerun = false;  // Whether the mark was drawn for a re-run.
     bool exact = false;
+    PhaseTimes phases_ms;
   };
   // Hands the mark to a judge on neither the room's machine nor, if possible, a holder's.
   // Returns at the end of its first re-run.
@@ -44,8 +45,10 @@ class Judge {
 
   // Waits for the re-runs and releases that are under way.
   os::Task<> settle();
-  // `event_times_s` are when events happened.
-  os::Task<> audit(std::vector<double> event_times_s);
+  // `event_times_s` are when events happened. Gateways are asked only until `lists_until`.
+  os::Task<> audit(std::vector<double> event_times_s, os::Time lists_until);
+  // After an audit, or one that was cut short.
+  void count_unchecked();
 
  private:
   enum class State : uint8_t { kHeld, kReleasing, kReleased };
@@ -56,6 +59,7 @@ class Judge {
     unsigned reruns_under_way = 0;
     bool suspect = false;  // A re-run could not play, so the audit must try it.
     bool lost = false;
+    bool is_checked = false;  // The audit has done with it.
   };
 
   // A random one of the neighbours that are furthest from the data, however busy it is.
@@ -70,10 +74,10 @@ class Judge {
   std::vector<Case*> held_oldest_first();
   Case& case_of(const std::string& mark);
 
-  os::Task<> check_listed(std::vector<Case*> of_one_session);
+  os::Task<> check_listed(std::vector<Case*> of_one_session, os::Time until);
+  os::Task<> check_unlisted(Case& held, bool was_answered);
   os::Task<> check_plays(Case& held);
   std::vector<Case*> audit_sample(const std::vector<double>& event_times_s);
-  void count_lost(Case& held, const std::string& why);
 
   Run& run_;
   Peers& peers_;

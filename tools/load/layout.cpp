@@ -11,8 +11,6 @@
 namespace tickrec::load {
 namespace {
 
-// From this many machines on, those with a gateway run no rooms.
-constexpr uint64_t kMachinesToSpare = 20;
 // Beside four rooms, a re-run gets half of a core. So a few separate machines, and one more in this
 // many, run none and are kept for re-runs.
 constexpr uint64_t kFewestIdle = 2;

@@ -19,6 +19,8 @@ using Machine = uint64_t;  // An index into the list of hosts.
 // Each machine listens on four ports in a row.
 enum class Port : uint16_t { kRecorder, kGateway, kDriver, kWorker };
 constexpr uint16_t kPortsPerMachine = 4;
+// From this many machines on, those with a gateway run no rooms.
+constexpr uint64_t kMachinesToSpare = 20;
 
 // Which machine runs what, and what state the events so far have left it in. On separate machines
 // every driver works out the same Layout from the workload, so none needs to be told.

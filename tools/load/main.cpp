@@ -24,7 +24,10 @@ void declare(CLI::App& command, ReportChoice& choice) {
       ->allow_extra_args(false);
   command.add_flag_callback(
       "--report-tick", [&] { choice.enforce_tick = false; },
-      "Report the Tick gate without enforcing it");
+      "Report the gates Tick and Recovers without enforcing them");
+  command.add_flag_callback(
+      "--report-answered", [&] { choice.enforce_answered = false; },
+      "The same for the 10 s of the gate Answered");
 }
 
 void declare(CLI::App& command, RunChoice& choice) {

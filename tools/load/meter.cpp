@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "load/gateway_watch.hpp"
+#include "load/observe.hpp"
 #include "load/recovery.hpp"
 
 namespace tickrec::load {
@@ -26,6 +28,7 @@ Meter::Meter(Run& run, Servers& servers)
     : run_(run),
       servers_(servers),
       ip_(ip_of(run.layout.endpoint(run.layout.local_machines().front(), Port::kDriver).host)),
+      machine_use_(ip_),
       read_(run.loop()) {}
 
 os::Task<> Meter::zero() {
@@ -39,8 +42,7 @@ os::Task<> Meter::run() {
   lag.spawn(time_own_lag());
   os::Scope reader(run_.loop());
   if (run_.options.recorded && run_.layout.is_observer()) reader.spawn(count_recorders_totals());
-  if (run_.options.recorded && run_.layout.is_observer() && !run_.workload.events.empty())
-    lag.spawn(time_searches());
+  if (run_.options.recorded && run_.layout.is_observer()) lag.spawn(watch_gateways(run_));
   while (true) {
     count_kernel_totals();
     watch_machine();
@@ -51,7 +53,7 @@ os::Task<> Meter::run() {
 }
 
 void Meter::count_kernel_totals() {
-  std::map<std::string, double> totals{{"bytes_sent", bytes_sent_from(ip_)}};
+  std::map<std::string, double> totals{{"bytes_sent", traffic_of(ip_).bytes_sent}};
   for (const Server* recorder : servers_.all(Role::kRecorder)) {
     totals["kernel_bytes_written"] += static_cast<double>(recorder->bytes_written());
     totals["recorders_cpu_s"] += recorder->cpu_s();
@@ -65,26 +67,26 @@ void Meter::count_kernel_totals() {
 // On one computer, its idle time says nothing of any one machine.
 void Meter::watch_machine() {
   if (!run_.layout.separate()) return;
-  const ProcessorTime now = processor_time();
-  const ProcessorTime before = std::exchange(last_processor_time_, now);
-  if (before.all == 0 || now.all == before.all) return;
+  const std::string key = period_at(run_.workload, run_.now_s() - 0.5) + ", " + kind_of_machine();
+  MachineUse::Ticks used = machine_use_.count(run_.findings.machines[key], run_.now_s());
+  double all = 0;
+  for (const auto& [use, ticks] : used) all += ticks;
+  if (all <= 0) return;
   const bool has_gateway = !servers_.all(Role::kGateway).empty();
   run_.findings.cluster.sample(
       has_gateway ? "gateway_machine_busy_percent" : "machine_busy_percent",
-      100 - 100 * (now.idle - before.idle) / (now.all - before.all));
-  run_.findings.cluster.sample("machine_stolen_percent",
-                               100 * (now.stolen - before.stolen) / (now.all - before.all));
+      100 - 100 * (used["idle"] + used["disk"]) / all);
+  run_.findings.cluster.sample("machine_stolen_percent", 100 * used["stolen"] / all);
 }
 
-os::Task<> Meter::time_searches() {
-  const std::vector<std::string> command{"marks", "--limit", "20"};
-  while (true) {
-    const double began_s = run_.now_s();
-    const auto answer = co_await os::attempt(run_.ask(command, 0s));
-    sample_in_phase(run_.findings.cluster, run_.workload, began_s, "search_ms",
-                    answer ? 1000 * (run_.now_s() - began_s) : kInfinitelySlow);
-    co_await run_.sleep_until(began_s + 1);
-  }
+std::string Meter::kind_of_machine() const {
+  const Machine own = run_.layout.local_machines().front();
+  const auto is_in = [&](const std::vector<Machine>& some) {
+    return std::ranges::count(some, own) > 0;
+  };
+  if (is_in(run_.layout.gateways())) return fmt::format("gateway m{}", own);
+  if (!is_in(run_.layout.room_machines())) return "without rooms";
+  return is_in(run_.layout.seeds()) ? "seeds with rooms" : "with rooms";
 }
 
 os::Task<> Meter::time_own_lag() {
@@ -120,8 +122,10 @@ os::Task<> Meter::take_reading() {
     co_await read_.wait();
     co_return;
   }
+  const os::Time asked = run_.loop().now();
   auto status = co_await os::attempt(read_status(run_));
   const os::Time now = run_.loop().now();
+  run_.findings.cluster.sample("status_ms", status ? in_ms(now - asked) : kInfinitelySlow);
   if (status) readings_.push_back({now, *status});
   while (readings_.size() > 2 && readings_[1].taken <= now - kLately) readings_.pop_front();
   reading_ = false;

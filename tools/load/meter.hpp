@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "load/observe.hpp"
+#include "load/machine_use.hpp"
 #include "load/queries.hpp"
 #include "load/servers.hpp"
 
@@ -33,7 +33,7 @@ class Meter {
 
   void count_kernel_totals();
   void watch_machine();
-  os::Task<> time_searches();
+  std::string kind_of_machine() const;
   os::Task<> time_own_lag();
   os::Task<> count_recorders_totals();
   os::Task<> take_reading();
@@ -41,7 +41,7 @@ class Meter {
   Run& run_;
   Servers& servers_;
   std::string ip_;
-  ProcessorTime last_processor_time_;
+  MachineUse machine_use_;
   std::map<std::string, double> last_totals_;
   std::map<std::string, ClusterStatus::Counters> last_counters_;
   std::deque<Reading> readings_;  // The last few seconds'.

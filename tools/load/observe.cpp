@@ -8,7 +8,6 @@
 #include <array>
 #include <ctime>
 #include <fstream>
-#include <numeric>
 #include <sstream>
 
 #include "base/error.hpp"
@@ -29,17 +28,6 @@ uint64_t number_after(const std::string& file, std::string_view label) {
     return number;
   }
   return 0;
-}
-
-// Files come and go while they are listed, so an error only ends the list.
-std::vector<fs::path> entries_of(const fs::path& folder) {
-  std::vector<fs::path> entries;
-  std::error_code error;
-  for (fs::directory_iterator entry(folder, error); entry != fs::end(entry);
-       entry.increment(error)) {
-    entries.push_back(*entry);
-  }
-  return entries;
 }
 
 std::string text_of(in_addr address) {
@@ -110,14 +98,14 @@ uint64_t memory_bytes_of(const std::vector<pid_t>& pids) {
   return private_bytes + std::max(mapped_shared_bytes, file_bytes);
 }
 
-ProcessorTime processor_time() {
-  std::ifstream stat("/proc/stat");
-  std::string label;
-  stat >> label;
-  // User, nice, system, idle, waiting for a disk, two kinds of interrupt, and stolen.
-  std::array<double, 8> ticks{};
-  for (double& kind : ticks) stat >> kind;
-  return {ticks[3] + ticks[4], std::accumulate(ticks.begin(), ticks.end(), 0.0), ticks[7]};
+std::vector<fs::path> entries_of(const fs::path& folder) {
+  std::vector<fs::path> entries;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error); entry != fs::end(entry);
+       entry.increment(error)) {
+    entries.push_back(*entry);
+  }
+  return entries;
 }
 
 uint64_t disk_bytes(const fs::path& folder) {
@@ -140,14 +128,23 @@ std::string ip_of(const std::string& host) {
   return ip;
 }
 
-uint64_t bytes_sent_from(const std::string& ip) {
-  constexpr int kSentColumn = 9;
+Traffic traffic_of(const std::string& ip) {
   const std::string label = device_with(ip) + ":";
   std::ifstream in("/proc/self/net/dev");
   for (std::string word; in >> word && word != label;) continue;
-  uint64_t number = 0;
-  for (int column = 0; column < kSentColumn; ++column) in >> number;
-  return number;
+  // Eight for what was received and then those for what was sent, each from bytes and packets on.
+  std::array<double, 10> column{};
+  for (double& number : column) in >> number;
+  return {column[8], column[1] + column[9]};
+}
+
+uint64_t connection_count() {
+  std::ifstream in("/proc/self/net/sockstat");
+  std::string word;
+  while (in >> word && word != "TCP:") continue;
+  uint64_t count = 0;
+  in >> word >> count;
+  return count;
 }
 
 Connections::Connections() {

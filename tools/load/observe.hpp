@@ -19,20 +19,20 @@ uint64_t peak_memory_bytes(pid_t pid);
 // Of these processes together, with the memory files that they hold, mapped or not.
 uint64_t memory_bytes_of(const std::vector<pid_t>& pids);
 
-// Of the whole computer since it started, in the kernel's ticks.
-struct ProcessorTime {
-  double idle = 0;
-  double all = 0;
-  double stolen = 0;  // A virtual machine wanted to run, and its host ran something else.
-};
-ProcessorTime processor_time();
-
+// Files come and go while they are listed, so an error only ends the list.
+std::vector<std::filesystem::path> entries_of(const std::filesystem::path& folder);
 uint64_t disk_bytes(const std::filesystem::path& folder);
 
 // "10.0.0.1" for a name or an address. Throws kInvalid.
 std::string ip_of(const std::string& host);
-// By the network device through which this machine has the address `ip`.
-uint64_t bytes_sent_from(const std::string& ip);
+struct Traffic {
+  double bytes_sent = 0;
+  double packets = 0;  // Both ways.
+};
+// Of the network device through which this machine has the address `ip`.
+Traffic traffic_of(const std::string& ip);
+// This machine's TCP sockets that are in use.
+uint64_t connection_count();
 
 struct Endpoint {
   std::string ip;

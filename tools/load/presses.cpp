@@ -72,6 +72,8 @@ os::Task<> Presses::make(PlannedPress press) {
   const std::string ending = class_of(press, *room);
   sample(press, ending, "ack_ms", kInfinitelySlow);
   sample(press, ending, "f8_to_rerun_ms", kInfinitelySlow);
+  trace(press, ending, {.took_ms = kInfinitelySlow});
+  if (!record.answer && was_cut_off(press, *room)) tally.add("unanswered_while_cut_off");
   const std::string where = fmt::format("{} at {:.1f} s", room->plan().name, press.at_s);
   if (press.burst_began_s && !record.answer) tally.peak("burst_answered_ms", kInfinitelySlow);
   if (!record.answer) co_return run_.findings.fault(tally, "unanswered", where);
@@ -108,11 +110,21 @@ os::Task<> Presses::follow(PlannedPress press, std::shared_ptr<LiveRoom> room, P
   newest_ = Newest{press.rank, mark.holders};
   acknowledged_.notify();
 
+  PressTrace traced{.mark = mark.id, .saved_s = run_.now_s()};
   const Judge::Verdict judged = co_await judge_.hand_over(mark);
-  if (!judged.rerun && !verdict.shortened) co_return;
+  if (!judged.rerun && !verdict.shortened) co_return trace(press, ending, traced);
   const bool counts = judged.exact && !verdict.shortened;
   const double took_ms = 1000 * (run_.now_s() - press.at_s);
   sample(press, ending, "f8_to_rerun_ms", counts ? took_ms : kInfinitelySlow);
+  traced.took_ms = counts ? took_ms : kInfinitelySlow;
+  if (counts) {
+    traced.phases_ms = judged.phases_ms;
+    traced.phases_ms["save"] = 1000 * (traced.saved_s - press.at_s);
+    double rest_ms = took_ms;
+    for (const auto& [phase, ms] : traced.phases_ms) rest_ms -= ms;
+    traced.phases_ms["rest"] = rest_ms;
+  }
+  trace(press, ending, traced);
   if (took_ms > kSlowPressMs) {
     log::warning("slow press", "mark", mark.id, "at_s", std::lround(press.at_s), "class", ending,
                  "took_ms", std::lround(took_ms), "ack_ms", std::lround(ack_ms));
@@ -125,6 +137,18 @@ void Presses::sample(const PlannedPress& press, const std::string& ending, const
   tally.sample(name + ending, ms);
   tally.sample(name + "_all", ms);
   sample_in_phase(tally, run_.workload, press.at_s, name, ms);
+}
+
+void Presses::trace(const PlannedPress& press, const std::string& ending, PressTrace more) {
+  more.at_s = press.at_s;
+  more.kind = ending.empty() ? "ordinary" : ending.substr(1);
+  run_.findings.presses.push_back(std::move(more));
+}
+
+bool Presses::was_cut_off(const PlannedPress& press, const LiveRoom& room) const {
+  const auto cut = cut_off_until_s_.find(&room);
+  return (cut != cut_off_until_s_.end() && press.at_s <= cut->second) ||
+         run_.layout.up(Role::kRecorder, press.at_s).size() < kCopies;
 }
 
 std::string Presses::class_of(const PlannedPress& press, const LiveRoom& room) const {
@@ -141,6 +165,11 @@ std::string Presses::class_of(const PlannedPress& press, const LiveRoom& room) c
 
 void Presses::note_fault(const LiveRoom& room, double until_s) {
   double& known_s = at_fault_until_s_[&room];
+  known_s = std::max(known_s, until_s);
+}
+
+void Presses::note_cut_off(const LiveRoom& room, double until_s) {
+  double& known_s = cut_off_until_s_[&room];
   known_s = std::max(known_s, until_s);
 }
 

@@ -28,6 +28,8 @@ class Presses {
 
   // From now until `until_s`, presses in `room` count as having met a fault.
   void note_fault(const LiveRoom& room, double until_s);
+  // Until `until_s` it may not reach three recorders, so no answer is owed in time.
+  void note_cut_off(const LiveRoom& room, double until_s);
 
   struct Newest {
     uint64_t rank;
@@ -42,6 +44,8 @@ class Presses {
   os::Task<> follow(PlannedPress press, std::shared_ptr<LiveRoom> room, PressRecord record);
   void sample(const PlannedPress& press, const std::string& ending, const std::string& name,
               double ms);
+  void trace(const PlannedPress& press, const std::string& ending, PressTrace more);
+  bool was_cut_off(const PlannedPress& press, const LiveRoom& room) const;
   // The ending of the spreads that the press belongs to.
   std::string class_of(const PlannedPress& press, const LiveRoom& room) const;
 
@@ -53,6 +57,7 @@ class Presses {
   Judge& judge_;
   Meter& meter_;
   std::map<const LiveRoom*, double> at_fault_until_s_;
+  std::map<const LiveRoom*, double> cut_off_until_s_;
   std::map<const LiveRoom*, std::set<uint64_t>> marked_steps_;
   std::optional<Newest> newest_;
   os::Signal acknowledged_;

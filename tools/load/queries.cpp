@@ -1,5 +1,9 @@
 #include "load/queries.hpp"
 
+#include "base/ids.hpp"
+#include "protocol/recorder.pb.h"
+#include "protocol/rpc.hpp"
+
 namespace tickrec::load {
 namespace {
 
@@ -44,6 +48,22 @@ os::Task<Holders> list_marks(const Run& run, std::string session) {
 os::Task<Holders> list_short_marks(const Run& run, const std::set<std::string>& destroyed) {
   return find_marks(run, "--short-without",
                     destroyed.empty() ? "none" : fmt::to_string(fmt::join(destroyed, ",")));
+}
+
+os::Task<HoldersWord> ask_holders(const Run& run, Mark mark) {
+  protocol::ListHolds question;
+  question.set_mark(from_hex(mark.id));
+  question.set_even_if_unsure(true);
+  const std::vector<Machine> there = run.layout.machines_up(run.now_s());
+  HoldersWord word;
+  for (const Machine holder : mark.holders) {
+    if (!std::ranges::binary_search(there, holder)) continue;
+    const os::Address address = run.layout.address(holder, Port::kRecorder);
+    auto reply = co_await os::attempt(protocol::call(run.real.host(), address, question, 10s));
+    if (!reply) word.one_is_silent = true;
+    if (reply && reply->holds_size() > 0) co_return HoldersWord{.one_has_it = true};
+  }
+  co_return word;
 }
 
 os::Task<ShownMark> show_mark(const Run& run, std::string mark) {

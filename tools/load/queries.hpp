@@ -33,6 +33,13 @@ os::Task<Holders> list_marks(const Run& run, std::string session);
 // test.
 os::Task<Holders> list_short_marks(const Run& run, const std::set<std::string>& destroyed);
 
+// What a mark's own holders say, with no gateway between.
+struct HoldersWord {
+  bool one_has_it = false;
+  bool one_is_silent = false;  // Of those whose machines are there.
+};
+os::Task<HoldersWord> ask_holders(const Run& run, Mark mark);
+
 struct ShownMark {
   std::string origin;
   std::string state;

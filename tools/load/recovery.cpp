@@ -20,6 +20,12 @@ std::string phase_at(const Workload& workload, double at_s) {
   return any_event([](const Event&, double) { return true; }) ? "recovered" : "before";
 }
 
+std::string period_at(const Workload& workload, double at_s) {
+  if (at_s < kStartS) return "start";
+  const std::string phase = phase_at(workload, at_s);
+  return workload.events.empty() || phase == "before" || phase == "recovered" ? "quiet" : "events";
+}
+
 void sample_in_phase(Tally& tally, const Workload& workload, double at_s, const std::string& name,
                      double value) {
   if (const std::string phase = phase_at(workload, at_s); !phase.empty())

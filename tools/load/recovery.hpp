@@ -14,6 +14,10 @@ constexpr double kRecoveryS = 30;
 // "before", "recovered", "gateways_paused", or "" for a time that is none of these.
 std::string phase_at(const Workload& workload, double at_s);
 
+// For the tables of where the time goes: "start", "events" from one until it has had kRecoveryS to
+// pass, or "quiet".
+std::string period_at(const Workload& workload, double at_s);
+
 // Adds to the spread "PHASE.NAME", if `at_s` is in a phase.
 void sample_in_phase(Tally& tally, const Workload& workload, double at_s, const std::string& name,
                      double value);

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/error.hpp"
+#include "load/machine_use.hpp"
 
 namespace tickrec::load {
 namespace {
@@ -18,6 +19,8 @@ constexpr std::array kCounts{"presses",
                              "patched_reruns",
                              "lost_marks",
                              "unchecked_marks",
+                             "unlisted_marks",
+                             "marks_listed_late",
                              "hash_mismatches",
                              "wrong_patch_reports",
                              "steps",
@@ -120,6 +123,13 @@ void keep_newest(std::vector<Part>& parts, const Part& part) {
 Json make_report(const RunFacts& facts, const std::vector<Part>& parts) {
   Findings all;
   for (const Part& part : parts) all.merge(part.findings);
+  for (const auto& [gateway, listings] : all.listings) {
+    for (const PressTrace& press : all.presses) {
+      if (!was_listed_late(press, listings)) continue;
+      all.fault(all.cluster, "marks_listed_late",
+                fmt::format("{} lacked {}, saved at {:.1f} s", gateway, press.mark, press.saved_s));
+    }
+  }
   Tally total = all.total();
   total.spreads["repair_ms"];
   total.add("evicted_bytes", 0);
@@ -142,6 +152,8 @@ Json make_report(const RunFacts& facts, const std::vector<Part>& parts) {
   }
   for (const auto& [weight, rooms] : by_weight)
     report[weight] = figures_of(rooms, total, facts.lead_s);
+  report["presses_time"] = account_of_presses(all.presses);
+  report["machines_time"] = account_of_machines(all.machines);
   report["notes"] = all.notes;
   report["run"] = facts;
   return report;

@@ -27,8 +27,9 @@ struct GroupFacts {
   std::string game;
   bool heavy = false;
   double compressed_mb = 0;
+  bool sweeps = false;  // It rewrites its whole world again and again.
 
-  NLOHMANN_DEFINE_TYPE_INTRUSIVE(GroupFacts, game, heavy, compressed_mb)
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(GroupFacts, game, heavy, compressed_mb, sweeps)
 };
 
 // What a report says of its run. The reports of one run's machines agree on it.

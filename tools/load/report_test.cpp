@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "load/targets.hpp"
+#include "load/time_tables.hpp"
 
 namespace tickrec::load {
 namespace {
@@ -59,6 +60,7 @@ TEST(Gates, EachFailsOnWhatItForbids) {
   EXPECT_THAT(failed(report_of({})), IsEmpty());
   const std::map<std::string, std::vector<std::string>> forbidden{
       {"Exact", {"hash_mismatches", "wrong_patch_reports", "wrong_windows"}},
+      {"Answered", {"marks_listed_late", "unlisted_marks"}},
       {"Durable", {"lost_marks", "too_few_copies", "releases_undone", "unchecked_marks"}},
       {"No guessing", {"reruns_across_gap", "unexplained_gaps"}},
       {"Budget", {"early_share_full"}},
@@ -71,6 +73,52 @@ TEST(Gates, EachFailsOnWhatItForbids) {
       EXPECT_THAT(failed(report_of({part(0, {.sums = {{count, 1}}})})), ElementsAre(gate)) << count;
     }
   }
+}
+
+TEST(Gates, AnsweredAllowsOnePressInAThousandBesideThoseOfRoomsThatWereCutOff) {
+  const auto failed_with = [](double unanswered, double cut_off) {
+    const Tally tally{.sums = {{"presses", 2000 + cut_off},
+                               {"acknowledged", 2000 + cut_off - unanswered},
+                               {"unanswered", unanswered},
+                               {"unanswered_while_cut_off", cut_off}}};
+    return failed(report_of({part(0, tally)}));
+  };
+  EXPECT_THAT(failed_with(2, 0), IsEmpty());
+  EXPECT_THAT(failed_with(3, 0), ElementsAre("Answered"));
+  EXPECT_THAT(failed_with(502, 500), IsEmpty());
+  EXPECT_THAT(failed_with(503, 500), ElementsAre("Answered"));
+}
+
+TEST(Gates, AnsweredJoinsOneMachinesPressesWithAnothersLooksAtTheLists) {
+  const auto failed_with = [](const std::map<std::string, double>& first_seen_s) {
+    const Part room{.findings = {.presses = {{.at_s = 3, .mark = "a", .saved_s = 4}}}};
+    const Part observer{.machine = 1,
+                        .findings = {.listings = {{"m9", {{5, 10, 15, 20}, first_seen_s}}}}};
+    return failed(report_of({room, observer}));
+  };
+  EXPECT_THAT(failed_with({{"a", 15}}), IsEmpty());
+  EXPECT_THAT(failed_with({{"a", 20}}), ElementsAre("Answered"));
+  EXPECT_THAT(failed_with({}), ElementsAre("Answered"));
+}
+
+TEST(TimeTables, NameThePhaseThatTheSlowestPressesWaitedIn) {
+  Findings findings;
+  for (int press = 0; press < 100; ++press) {
+    const double find_ms = press < 90 ? 10 : 4000;
+    findings.presses.push_back({.kind = "ordinary",
+                                .took_ms = find_ms + 500,
+                                .phases_ms = {{"find", find_ms}, {"play", 500}}});
+  }
+  findings.presses.push_back({.kind = "at_start", .took_ms = kInfinitelySlow});
+  findings.machines["quiet, seeds"] = {.sums = {{"games", 30}, {"idle", 90}}};
+  for (const char* name : {"packets_per_s", "sent_mb_per_s", "connections"})
+    findings.machines["quiet, seeds"].sample(name, 7);
+  const std::string text = time_tables(report_of({{.findings = findings}}));
+  EXPECT_THAT(text, HasSubstr("| **all: 101** | 510 | 4500 | 4500 | never |"));
+  EXPECT_THAT(text, HasSubstr("| find | 10 | 10 | 4000 | 4000 | 10 |"));
+  EXPECT_THAT(text, HasSubstr("| play | 500 | 500 | 500 | 500 | 0 |"));
+  EXPECT_THAT(text, HasSubstr("| quiet, seeds | 25 | 0 |"));
+  EXPECT_THAT(text, HasSubstr("| 75 | 7; 7 | 7.0; 7.0 | 7; 7 |"));
 }
 
 TEST(Gates, ADiskOverBudgetOrASlowRepairFails) {
@@ -129,12 +177,12 @@ TEST(Summary, HoldsHeavyRoomsToTargetsThatFollowFromG) {
   Tally heavy = steps_with("added_cpu_us", 1000, 0, 0);
   heavy.add("game_cpu_s", 4);
   heavy.add("timed_room_seconds", 1000.0 / 30);
-  heavy.sample("f8_to_rerun_ms", 2400);
+  heavy.sample("f8_to_rerun_ms", 2340);
   heavy.sample("patched_rerun_ms", 2350);
   const Json report = report_of_groups({}, heavy);
   EXPECT_EQ(report["groups"][1]["g_ms"], 1200);
   const std::string text = summary(report, {});
-  EXPECT_THAT(text, HasSubstr("2400 ms   2410 ms  met"));  // 1.3 G + 0.7 s + 10 MB more at 15 ms.
+  EXPECT_THAT(text, HasSubstr("2340 ms   2350 ms  met"));  // G + 1 s + 10 MB more at 15 ms.
   EXPECT_THAT(text, HasSubstr("2350 ms   2300 ms  MISSED"));
   EXPECT_THAT(text, testing::Not(HasSubstr("900 ms")));  // The reference room's.
 }

@@ -78,6 +78,7 @@ os::Task<Reruns::Result> Reruns::verify(std::string subject, Window window, bool
   rerun.arguments.emplace_back("--hashes");
   if (scratch.on_workers) rerun.arguments.emplace_back("--cold");
   if (full_hash) rerun.arguments.emplace_back("--full-hash");
+  const os::Time began = run_.loop().now();
   const Finished finished = co_await play(rerun);
   if (!played(finished)) {
     co_return Result{.could_not_play = fmt::format("{} exited with {}: {}", subject,
@@ -96,7 +97,8 @@ os::Task<Reruns::Result> Reruns::verify(std::string subject, Window window, bool
                    finished.json()["pieces"].dump());
     for (const auto& [part, ms] : parts.items()) tally.sample("rerun_parts_ms." + part, ms);
   }
-  co_return Result{.exact = !breach};
+  co_return Result{.exact = !breach,
+                   .phases_ms = phases_of_rerun(finished.json(), in_ms(run_.loop().now() - began))};
 }
 
 void Reruns::tally_pieces(const Finished& finished, const Scratch& scratch, Tally& tally) {

@@ -35,6 +35,7 @@ class Reruns {
   struct Result {
     bool exact = false;
     std::optional<std::string> could_not_play;
+    PhaseTimes phases_ms;
   };
 
   // Plays `window` of `subject`, a mark or a session.

@@ -42,11 +42,8 @@ double Spread::quantile(double fraction) const {
 }
 
 Json Spread::summary() const {
-  return {{"count", count()},
-          {"p50", quantile(0.5)},
-          {"p99", quantile(0.99)},
-          {"p999", quantile(0.999)},
-          {"max", quantile(1)}};
+  return {{"count", count()},      {"p50", quantile(0.5)},    {"p90", quantile(0.9)},
+          {"p99", quantile(0.99)}, {"p999", quantile(0.999)}, {"max", quantile(1)}};
 }
 
 void Tally::merge(const Tally& other) {
@@ -74,6 +71,9 @@ void Findings::merge(const Findings& other) {
   for (const std::string& note : other.notes) {
     if (notes.size() < kMostNotes) notes.push_back(note);
   }
+  presses.insert(presses.end(), other.presses.begin(), other.presses.end());
+  for (const auto& [key, use] : other.machines) machines[key].merge(use);
+  listings.insert(other.listings.begin(), other.listings.end());
 }
 
 Tally Findings::total() const {

@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "load/listings.hpp"
+
 namespace tickrec::load {
 
 using Json = nlohmann::json;
@@ -54,6 +56,9 @@ struct Findings {
   Tally cluster;
   std::vector<Tally> groups;
   std::vector<std::string> notes;  // The first few failures, in words.
+  std::vector<PressTrace> presses;
+  std::map<std::string, Tally> machines;     // MachineUse's, by period and kind of machine.
+  std::map<std::string, Listings> listings;  // By gateway. Only the observer has them.
 
   // The cluster's, for what belongs to no group.
   Tally& of(size_t group) { return group < groups.size() ? groups[group] : cluster; }
@@ -62,7 +67,7 @@ struct Findings {
   void merge(const Findings& other);
   Tally total() const;
 
-  NLOHMANN_DEFINE_TYPE_INTRUSIVE(Findings, cluster, groups, notes)
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(Findings, cluster, groups, notes, presses, machines, listings)
 };
 
 }  // namespace tickrec::load

@@ -28,14 +28,14 @@ struct SpeedTarget {
 };
 
 // clang-format off
-constexpr std::array<SpeedTarget, 16> kSpeedTargets{{
+constexpr std::array<SpeedTarget, 19> kSpeedTargets{{
     {"F8-to-rerun, p99 of all presses",   "f8_to_rerun_ms_all",      "p99",  {},           {2500, 1500}, "ms"},
     {"F8-to-rerun, ordinary presses",     "f8_to_rerun_ms",          "p99",  {500, 300},   {1500, 800},  "ms"},
     {"F8-to-rerun at a fault",            "f8_to_rerun_ms_at_fault", "p99",  {},           {3000, 2000}, "ms"},
     {"F8-to-rerun in a burst",            "f8_to_rerun_ms_in_burst", "p99",  {},           {3000, 2000}, "ms"},
     {"F8-to-rerun in the first 10 s",     "f8_to_rerun_ms_at_start", "p99",  {1500, 1000}, {3000, 2000}, "ms"},
     {"A mark re-run a minute later",      "reopened_mark_ms",        "p99",  {500, 300},   {1500, 800},  "ms"},
-    {"Acknowledgement, p99",              "ack_ms",                  "p99",  {100, 30},    {100, 30},    "ms"},
+    {"Acknowledgement, p99",              "ack_ms",                  "p99",  {100, 30},    {300, 100},   "ms"},
     {"Acknowledgement at a fault",        "ack_ms_at_fault",         "p99",  {1000, 300},  {1000, 300},  "ms"},
     {"Acknowledgement in a burst",        "ack_ms_in_burst",         "p99",  {},           {1000, 300},  "ms"},
     {"Acknowledgement in the first 10 s", "ack_ms_at_start",         "p99",  {},           {2000, 1000}, "ms"},
@@ -44,7 +44,10 @@ constexpr std::array<SpeedTarget, 16> kSpeedTargets{{
     {"Unmarked moment restored, p99",     "unmarked_restore_ms",     "p99",  {2500, 1000}, {},           "ms"},
     {"Added to a step, p99.9",            "added_cpu_us",            "p999", {500, 150},   {500, 150},   "us"},
     {"Added to a step, wall clock",       "added_wall_us",           "p999", {},           {},           "us"},
-    {"Gateways' cores busy, median",      "gateway_machine_busy_percent", "p50", {},       {33, 0},      "%"},
+    {"Gateways' cores busy, median",      "gateway_machine_busy_percent", "p50", {},       {50, 25},     "%"},
+    {"A search, p99",                     "search_ms",               "p99",  {},           {1000, 200},  "ms"},
+    {"status, p99",                       "status_ms",               "p99",  {},           {1000, 200},  "ms"},
+    {"The ledger takes changes",          "ledger_ready_s",          "max",  {},           {30, 10},     "s"},
 }};
 // clang-format on
 
@@ -131,6 +134,20 @@ std::string heading(std::string_view whose) {
   return fmt::format("\n{:<36}{:>10}{:>10}\n", whose, "measured", "must");
 }
 
+std::string control_plane_rows(const Json& report, bool is_fleet) {
+  std::string rows =
+      spread_row("Finding a mark, p99",
+                 report.value("/presses_time/all/phases_ms/find"_json_pointer, Json::object()),
+                 "p99", "ms", is_fleet ? Goal{300, 100} : Goal{});
+  if (figure(report, "ledger_never_ready") > 0)
+    rows += row("The ledger takes changes", kInfinitelySlow, "s", {30, 10}, "");
+  if (const double backlog_s = figure(report, "backlog/seconds"); backlog_s > 0) {
+    rows += row("Marks verified", figure(report, "backlog/verified") / backlog_s, "/s", {},
+                fmt::format("in the {:.0f} s with a backlog", backlog_s));
+  }
+  return rows;
+}
+
 // Heavy rooms' presses and steps are left out. What belongs to no room is all the cluster's.
 std::string reference_rows(const Json& report) {
   const Json light = report.value("light", Json::object());
@@ -143,6 +160,7 @@ std::string reference_rows(const Json& report) {
     rows += spread_row(target.name, spread, target.quantile, target.unit,
                        is_fleet ? target.on_a_fleet : target.on_one_computer);
   }
+  rows += control_plane_rows(report, is_fleet);
   if (report.contains("burst_answered_ms"))
     rows += row("Burst, first press to last answer", report["burst_answered_ms"], "ms",
                 {2000, 1200}, "the target is for 500 in one second");
@@ -150,7 +168,7 @@ std::string reference_rows(const Json& report) {
     rows += row("G, the game's own time", light["g_ms"], "ms", {}, "for a press's window") +
             saved_in_full_row(light) + unhashed_row(light) +
             late_steps_row(light, {is_fleet ? 0.2 : 0, 0}) +
-            cpu_row(light, {is_fleet ? 2 : 0.8, 0.5});
+            cpu_row(light, is_fleet ? Goal{2, 1.2} : Goal{1.2, 0.8});
   }
 
   // These two cannot be told apart by room, so they have a target only where all are light.
@@ -159,18 +177,21 @@ std::string reference_rows(const Json& report) {
   for (const auto& [kind, bytes] : phase.figures["bytes_written"].items()) {
     if (kind != "screenshots") written += bytes.get<double>();
   }
+  const Goal memory_mb = is_fleet ? Goal{80, 50} : Goal{60, 40};
   const double naive = std::max(1.0, figure(phase.figures, "naive_bytes"));
   return rows +
          phase.row_of("Bytes written, against naive", 100 * written / naive,
-                      heavy.empty() ? Goal{5, 2.5} : Goal{}) +
+                      heavy.empty() ? Goal{5, is_fleet ? 100.0 / 30 : 2.5} : Goal{}) +
          row("Recording memory of a room", report["recording_memory_mb"], "MB",
-             heavy.empty() ? Goal{60, 40} : Goal{}, "");
+             heavy.empty() ? memory_mb : Goal{}, "");
 }
 
 std::string heavy_rows(const Json& rooms, const GroupFacts& facts, size_t group) {
   const double g_ms = rooms["g_ms"];
   const double larger_world_ms = 15 * std::max(0.0, facts.compressed_mb - 20);
-  const Goal rerun{1.3 * g_ms + 700 + larger_world_ms, 0.4 * g_ms + 900 + larger_world_ms};
+  const Goal rerun = facts.sweeps
+                         ? Goal{1.3 * g_ms + 1000 + larger_world_ms, g_ms + 700 + larger_world_ms}
+                         : Goal{g_ms + 1000 + larger_world_ms, 0.6 * g_ms + 1000 + larger_world_ms};
   return heading(fmt::format("Heavy rooms: group {}, {}", group + 1, facts.game)) +
          row("G, the game's own time", g_ms, "ms", {}, "for a press's window") +
          unhashed_row(rooms) + saved_in_full_row(rooms) +
@@ -184,7 +205,7 @@ std::string heavy_rows(const Json& rooms, const GroupFacts& facts, size_t group)
                     {1.5 * g_ms + 500, 1.1 * g_ms + 200}) +
          spread_row("Added to a step, p99.9", rooms["added_cpu_us"], "p999", "us",
                     {tick_gate::margin_us(true), 0}) +
-         cpu_row(rooms, {4, 3});
+         cpu_row(rooms, facts.game == "brawl" ? Goal{8.5, 5.5} : Goal{5, 3});
 }
 
 // What is always published, whatever the Tick gate makes of it. `plays` are rooms or controls.

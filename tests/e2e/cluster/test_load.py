@@ -12,6 +12,7 @@ from harness import BIN, BUILD, PATIENCE_S, SOURCE, clean_environment, run, wait
 from processes import processes_with
 
 HELD, FAILED, COULD_NOT_RUN = range(3)
+NO_SPEEDS = "--report-tick", "--report-answered"
 TINY = """
 duration_s = {duration_s}
 [cluster]
@@ -46,7 +47,7 @@ class Driver:
         self.env = clean_environment(folder)
 
     def command(self, report="report.json"):
-        return [BIN / "tickrec-load", "run", self.workload, "--report-tick",
+        return [BIN / "tickrec-load", "run", self.workload, *NO_SPEEDS,
                 "--dir", self.scratch, "--report", self.folder / report]
 
     def run(self, workload, *options, code=HELD, **variables):
@@ -214,6 +215,20 @@ def test_no_saved_mark_is_excused_its_repair_for_having_no_copy_left(driver):
     assert report.get("unsaved_marks_destroyed", 0) <= report.get("cut_off_by_crash", 0)
 
 
+def test_a_mark_that_gateways_leave_out_is_unlisted_and_not_lost(driver, tmp_path):
+    build = tmp_path / "build"
+    (build / "bin").mkdir(parents=True)
+    (build / "games").symlink_to(BUILD / "games")
+    for program in BIN.glob("synthetic-*"):
+        (build / "bin" / program.name).symlink_to(program)
+    (build / "bin/tickrec").write_text(
+        f'#!/bin/sh\n[ $1 != marks ] || set -- "$@" --tester nobody\nexec {BIN}/tickrec "$@"\n')
+    (build / "bin/tickrec").chmod(0o755)
+    report = driver.run(tiny(duration_s=2, marks="prefill = 3"), "--build", build, code=FAILED)
+    assert failed_gates(report) == {"Answered"}
+    assert report["unlisted_marks"] == report["audit"]["held"] >= 3
+
+
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
 def test_an_interrupted_run_leaves_nothing(driver, number):
     driver.workload.write_text(tiny(duration_s=600))
@@ -260,11 +275,16 @@ def test_separate_machines_destroy_the_holders_of_a_new_mark(driver):
         cluster="recorders = 5", rooms="count = 6\nplayers = 2",
         more=event(at_s=1, kind="destroy", target="new_mark_holder", count=2)))
     assert run_on_separate_machines(driver, 6) == 6 * [HELD]
-    run(BIN / "tickrec-load", "merge", "--report-tick", "--report", driver.folder / "all.json",
+    run(BIN / "tickrec-load", "merge", *NO_SPEEDS, "--report", driver.folder / "all.json",
         *driver.folder.glob("?.json"), env=driver.env)
     report = json.loads((driver.folder / "all.json").read_text())
     assert report["faults"] == {"destroy": 2} and report["repair_ms"]["count"] == 1
     assert report["rooms"] == 6 + 2 and report["rerun_pieces"]["max"] >= 1
+    phases = report["presses_time"]["all"]["phases_ms"]
+    assert all(phases[name]["max"] > 0 for name in ("save", "command", "find", "dispatch", "play"))
+    for machines in report["machines_time"].values():
+        assert sum(machines["percent"].values()) > 99 and machines["packets_per_s"]["max"] > 0
+    assert any("gateway" in kind for kind in report["machines_time"])
 
 
 def test_separate_machines_keep_the_ledger_of_one_that_is_destroyed(driver):
@@ -278,7 +298,7 @@ def test_separate_machines_keep_the_ledger_of_one_that_is_destroyed(driver):
     assert codes == [-signal.SIGKILL if i == victim else HELD for i in range(machines)]
 
     reports = sorted(driver.folder.glob("?.json"))
-    merge = [BIN / "tickrec-load", "merge", "--report-tick", "--report", driver.folder / "all.json"]
+    merge = [BIN / "tickrec-load", "merge", *NO_SPEEDS, "--report", driver.folder / "all.json"]
     run(*merge, *reports, env=driver.env)
     report = json.loads((driver.folder / "all.json").read_text())
     assert report["presses"] == plan["presses"]
