@@ -10,6 +10,7 @@ import pytest
 from harness import Cluster, wait_until
 from lan import Lan
 from obedient import Server
+from order import deal_longest_first
 from processes import kill_each, processes_with
 from servers import ServerDesk
 
@@ -19,6 +20,12 @@ signal.signal(signal.SIGHUP, signal.SIG_DFL)
 # All that this process starts inherit it, and no other, not even another worker of the same run.
 OWNER = "E2E_TEST_OWNER"
 os.environ[OWNER] = uuid.uuid4().hex
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(config, items):
+    if config.getoption("loadgroup", False):
+        deal_longest_first(items)
 
 
 def delete_folders_unless_failed(request, tmp_path_factory):
