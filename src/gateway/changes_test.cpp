@@ -425,6 +425,24 @@ TEST_F(Changes, AMarkWhoseReportsWereLateIsNotTakenForNew) {
   EXPECT_EQ(ask(search)->total(), 1);
 }
 
+TEST_F(Changes, ACopyThatIsStoredLateDoesNotMakeItsMarkNew) {
+  const std::array keepers{"d", "e"};
+  for (const char* keeper : keepers) running.at(keeper).pause();  // So it is not enrolled yet.
+  const Keep keep = keep_of_new_mark();
+  for (const char* holder : {"a", "b", "c"}) ASSERT_TRUE(ask(keep, holder));
+  universe.run_for(45s);
+  running.at("d").resume();
+  while (!ask(keep, "d")) universe.run_for(100ms);
+  running.at("e").resume();
+  universe.run_for(10s);
+  MarkFilter filter;
+  filter.set_newer_than_ms(30'000);
+  EXPECT_EQ(release_if(to_hex(keep.hold().mark().id()), filter).changed_size(), 1);
+  SearchMarks search;
+  search.mutable_filter()->set_older_than_ms(40'000);
+  EXPECT_EQ(ask(search)->total(), 1);
+}
+
 TEST_F(Changes, AMarkThatWasSavedWithNoGatewayIsSurelyNew) {
   for (const char* gateway : {"east", "west"}) running.erase(gateway);
   const std::string mark = save_mark({"a", "b", "c"});

@@ -353,6 +353,22 @@ TEST_F(Membership, ADrainMovesWhatClientsSentThoughTheLogHasItsCopies) {
   }));
 }
 
+TEST_F(Membership, AMarkIsShortWhileAllItsCopiesAreInOneOfSeveralZones) {
+  const auto is_short = Contains(HasSubstr("marks short of copies: 1"));
+  put_in_zone("north", {"a", "b", "c", "d"});
+  put_in_zone("south", {"e"});
+  const std::string mark = save_mark({"a", "b", "e"});
+  universe.run_for(5s);
+  EXPECT_THAT(warnings(), ::testing::Not(is_short));
+  stop({"e"});
+  universe.run_for(2min);
+  EXPECT_EQ(holders_of(mark).size(), 3);
+  EXPECT_THAT(warnings(), is_short);
+  start_recorder("e", "south");
+  universe.run_for(1min);
+  EXPECT_THAT(warnings(), ::testing::Not(is_short));
+}
+
 TEST_F(Membership, ADrainDoesNotWaitForAThirdZoneThatHasNoRoom) {
   put_in_zone("north", {"a", "b", "c"});
   put_in_zone("south", {"d", "e"});

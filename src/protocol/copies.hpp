@@ -87,7 +87,8 @@ struct Copy {
   Recorder* recorder;
   uint32_t listing = 0;  // On a gateway: the recorder's listing that last named it.
   Condition condition = Condition::kWhole;
-  os::Time made_by = os::Time::min();  // On a gateway: as its newest report says, if that does.
+  os::Time made_by = os::Time::min();     // On a gateway: as its newest report says, if that does.
+  os::Time made_after = os::Time::min();  // The other bound.
 
   bool whole() const { return condition == Condition::kWhole; }
   // Perhaps: a failing disk is worth a try.

@@ -406,7 +406,7 @@ void Index::apply_drain_state(Recorder& recorder) {
 }
 
 void Index::settle() {
-  const std::vector<Mark*> changed = marks_.settle(fleet_.silent() == 0);
+  const std::vector<Mark*> changed = marks_.settle(fleet_.silent() == 0, fleet_.named_zones());
   if (changed.empty()) return;
   for (const Mark* mark : changed) watchers.mark_changed(*mark);
   changed_.notify();

@@ -91,7 +91,7 @@ size_t Mark::batch() const {
   return has_session ? std::hash<SessionId>()(SessionId(session.id())) : std::hash<MarkId>()(id);
 }
 
-std::optional<MarkState> Mark::assess(unsigned copies) const {
+std::optional<MarkState> Mark::assess(const Goal& goal) const {
   if (purge() != nullptr || is_binned()) return Summary::RELEASED;
   const KnownHold* best = window();
   if (best == nullptr) return std::nullopt;
@@ -109,7 +109,7 @@ std::optional<MarkState> Mark::assess(unsigned copies) const {
     // Its copies may be about to be reported, but until then the mark is shown without its steps.
     if (wider && hold.saved && hold.copies.empty()) return true;
     return !hold.ended && !hold.being_made && (wider || reach_of(hold) == Summary::HELD) &&
-           hold.spread().machines() < copies;
+           !goal.met_by(hold.spread());
   };
   return std::ranges::any_of(holds, is_short) ? Summary::SHORT : Summary::HELD;
 }

@@ -123,7 +123,7 @@ struct Mark {
   // Equal for marks of one session, which share most of their bytes.
   size_t batch() const;
 
-  std::optional<MarkState> assess(unsigned copies) const;
+  std::optional<MarkState> assess(const Goal& goal) const;
 };
 
 // Keeps a mark in the index, for a task that waits.

@@ -35,14 +35,26 @@ KnownHold known_hold(const format::Hold& record, os::Time now) {
 
 // A report may have waited for any time since it was written, so the age that it gives is the
 // least.
-void note_age(KnownHold& hold, const Recorder& recorder, uint64_t age_ms, os::Time now) {
-  std::ranges::find(hold.copies, &recorder, &Copy::recorder)->made_by = time_before(now, age_ms);
-  if (recorder.writes_after) {
-    hold.made_after =
-        std::max(hold.made_after, std::optional(time_before(*recorder.writes_after, age_ms)));
+void note_age(Copy& copy, uint64_t age_ms, os::Time now) {
+  copy.made_by = time_before(now, age_ms);
+  if (const std::optional<os::Time> written_after = copy.recorder->writes_after)
+    copy.made_after = std::max(copy.made_after, time_before(*written_after, age_ms));
+}
+
+// A hold's call can wait in a frozen recorder's socket, and be stored long after the hold was saved
+// elsewhere. So it is as new as its latest copy, but surely only as new as the earliest of enough.
+void date_by_copies(KnownHold& hold, unsigned copies) {
+  std::vector<os::Time> earliest;
+  os::Time latest = os::Time::min();
+  for (const Copy& copy : hold.copies) {
+    if (copy.made_by == os::Time::min()) continue;
+    earliest.push_back(copy.made_after);
+    latest = std::max({latest, copy.made_by, copy.made_after});
   }
-  hold.made = std::max(std::ranges::max(hold.copies, {}, &Copy::made_by).made_by,
-                       hold.made_after.value_or(os::Time::min()));
+  hold.made = latest;
+  const os::Time after = std::ranges::min(earliest);
+  const bool is_sure = earliest.size() >= copies && after != os::Time::min();
+  hold.made_after = is_sure ? std::optional(after) : std::nullopt;
 }
 
 std::string words_of(const Mark& mark) {
@@ -190,8 +202,11 @@ void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
     mark_of_hold_[id] = mark.id;
   }
   hold->bytes = std::max(hold->bytes, entry.bytes());
-  hold->put({&recorder, recorder.listing, condition_of(entry)}, clock_.now());
-  if (entry.has_age_ms()) note_age(*hold, recorder, entry.age_ms(), clock_.now());
+  Copy reported{&recorder, recorder.listing, condition_of(entry)};
+  if (const Copy* known = hold->copy_on(recorder)) reported.made_after = known->made_after;
+  if (entry.has_age_ms()) note_age(reported, entry.age_ms(), clock_.now());
+  hold->put(reported, clock_.now());
+  if (entry.has_age_ms()) date_by_copies(*hold, copies_);
   if (hold->is_window() && !hold->saved && hold->copies.size() >= copies_) {
     Spread spread;
     for (const Copy& copy : hold->copies) {
@@ -401,7 +416,11 @@ bool Marks::may_get_copies(const KnownHold& hold) const {
   return !hold.saved && clock_.now() < hold.first_seen + kLongestMaking;
 }
 
-std::vector<Mark*> Marks::settle(bool all_heard) {
+std::vector<Mark*> Marks::settle(bool all_heard, size_t zones) {
+  const Goal goal = Goal{copies_, zones >= 2 && copies_ >= 2 ? 2U : 0U};
+  if (std::exchange(zones_needed_, goal.zones) != goal.zones) {
+    for (const Mark* mark : unordered_) change(mark->id, nullptr);
+  }
   if (std::exchange(all_heard_, all_heard) != all_heard) {
     for (const MarkId& id : std::exchange(without_copies_, {})) change(id, nullptr);
   }
@@ -432,7 +451,7 @@ std::vector<Mark*> Marks::settle(bool all_heard) {
     if (mark.state) --counts_.at(*mark.state);
     if (mark.counts_as_purged) --purged_;
     const bool was_listed = is_listed(mark);
-    mark.state = mark.assess(copies_);
+    mark.state = mark.assess(goal);
     if (!was_listed && is_listed(mark)) by_age_[{mark.info.made_unix_ms(), mark.id}] = &mark;
     if (was_listed && !is_listed(mark)) by_age_.erase({mark.info.made_unix_ms(), mark.id});
     // Repair may have put a copy on a recorder that has not been heard since.

@@ -56,8 +56,9 @@ class Marks {
   void disown_purge(const MarkId& id);
 
   void forget_old();
-  // Brings the changed marks' states up to date, and returns those marks.
-  std::vector<Mark*> settle(bool all_heard);
+  // Brings the changed marks' states up to date, and returns those marks. `zones` counts the silent
+  // ones too, since a mark that is left in one is no safer for that.
+  std::vector<Mark*> settle(bool all_heard, size_t zones);
 
   // The tombstones for holds that the recorder still has, up to `limit`.
   std::vector<format::Tombstone> missed_by(Recorder& recorder, size_t limit) const;
@@ -105,6 +106,7 @@ class Marks {
   bool is_loading_ = false;
   std::set<MarkId> without_copies_;
   bool all_heard_ = false;
+  size_t zones_needed_ = 0;
   uint64_t purged_ = 0;
   uint64_t out_of_reach_ = 0;
   std::array<uint64_t, protocol::MarkSummary::State_ARRAYSIZE> counts_{};
