@@ -3,32 +3,30 @@
 #include <map>
 
 #include "gateway/workers.hpp"
-#include "os/host.hpp"
-#include "os/scope.hpp"
 
 namespace tickrec::gateway {
 
-// A recorder or a worker is up if its reports arrive, but of use only if it can be called. This
-// calls each in turn, at the address that it gives.
+// A recorder or a worker is up if its reports arrive, but of use only if it can be called. No
+// gateway tries that: each recorder calls the next on the ring anyway, and reports if it cannot.
 class AddressCheck {
  public:
-  AddressCheck(os::Host& host, const Fleet& fleet, const Workers& workers);
+  AddressCheck(const os::Loop& clock, const Fleet& fleet, const Workers& workers)
+      : clock_(clock), fleet_(fleet), workers_(workers) {}
 
+  void hear(const Recorder& from, const protocol::Inventory& inventory);
   void warn(protocol::GetStatus::Reply& status) const;
 
  private:
-  os::Task<> keep_checking_recorders();
-  os::Task<> keep_checking_workers();
-  os::Task<> check_recorder(RecorderId id, os::Address address);
-  os::Task<> check_worker(os::Address address);
+  struct Complaint {
+    os::Time first;
+    os::Time last;
+  };
 
-  os::Host& host_;
+  const os::Loop& clock_;
   const Fleet& fleet_;
   const Workers& workers_;
-  // In a row, while it was up.
-  std::map<RecorderId, unsigned> recorder_failures_;
-  std::map<os::Address, unsigned> worker_failures_;
-  os::Scope tasks_;
+  // By who makes them, and then by the address that it cannot reach.
+  std::map<RecorderId, std::map<os::Address, Complaint>> complaints_;
 };
 
 }  // namespace tickrec::gateway

@@ -74,6 +74,7 @@ class FakeRecorder {
 
   protocol::Inventory take_inventory() {
     protocol::Inventory inventory = std::exchange(next, {});
+    inventory.set_workers("");
     *inventory.mutable_recorder() = info;
     *inventory.mutable_usage() = usage;
     inventory.set_boot(boot_);

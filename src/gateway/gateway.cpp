@@ -37,20 +37,20 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
       gatekeeper_(gatekeeper),
       index_(host.loop, options.copies, options.tombstone_recency),
       feed_(host, index_, {host, options.data, gatekeeper.authority(), options.advertised()}),
-      readiness_(host.loop, index_, [this] { return server_.is_behind(); }),
+      readiness_(host.loop, index_, [this] { return is_behind(); }),
       peers_(host, index_, options.advertised(), options.peers),
       placement_(host, index_),
       repairer_(host, index_, readiness_),
       admitter_(host, index_, readiness_, proposer_, std::bind_front(&Peers::up, &peers_),
                 options.peers),
-      workers_(host.loop, index_),
       rate_limit_(host.loop, kRequestsPerSecond, kRequestsInBurst),
       server_(host, gatekeeper, options.listen) {
   index_.watchers = {
       .mark_changed =
           [this](const Mark& mark) {
             repairer_.review(mark.id);
-            workers_.review(mark);
+            unproved_.review(mark);
+            diverged_builds_.review(mark);
             enroller_.review(mark);
           },
       .history_lost = std::bind_front(&HistoryRepairer::replace, &repairer_.history()),
@@ -58,18 +58,18 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
       .certificate_revoked = [&host](const Bytes& digest) { host.network.distrust(digest); }};
   feed_.recall_revocations();
 
-  server_.on_upkeep<Inventory>(kServers, std::bind_front(&Gateway::hear, this));
+  server_.on_upkeep<Inventory>(kServers,
+                               std::bind_front(&Gateway::hear, this, Index::Way::kDirectly));
+  server_.on<Bundle>(kServers, [this](const Caller& caller, Bundle bundle) {
+    return bundles_.answer(std::move(bundle), caller.gives_up);
+  });
   server_.on<Roster>(kServers, [this](const Caller&, const Roster& request) {
     return peers_.answer(request, caught_up());
   });
-  server_.on<Enlist>(kServers, [this](const Caller&, Enlist request) {
-    // Until then, marks that have been proved seem not to be.
-    if (!feed_.is_loaded()) request.set_wanted(0);
-    Enlist::Reply reply = workers_.enlist(request);
-    reply.set_agreed_unix_ms(feed_.agreed_unix_ms());
-    peers_.name_gateways(reply);
-    return reply;
-  });
+  server_.on<Attend>(kServers,
+                     [this](const Caller&, const Attend& request) { return attend(request); });
+  server_.on<Enlist>(kServers,
+                     [this](const Caller&, const Enlist& request) { return enlist(request); });
   server_.on<ListWorkers>(kReaders, [this](const Caller& caller, const ListWorkers& request) {
     return list_workers(caller, request);
   });
@@ -89,19 +89,66 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
                Drain, RevokeToken, ListRules, ChangeRule>();
 }
 
-Inventory::Reply Gateway::hear(const Inventory& inventory) {
+Inventory::Reply Gateway::hear(Index::Way way, const Inventory& inventory) {
   const std::optional<Inventory> amended = admitter_.amend(inventory);
-  Inventory::Reply reply = index_.hear(amended ? *amended : inventory, caught_up());
+  Inventory::Reply reply = index_.hear(amended ? *amended : inventory, caught_up(), way);
   admitter_.put_right(inventory);
   admitter_.omit_strangers(reply);
   reply.set_admitted_to(admitter_.admitted_to(inventory));
   reply.set_agreed_unix_ms(feed_.agreed_unix_ms());
   gatekeeper_.hear_agreed_time(reply.agreed_unix_ms());
   reply.set_gateway_boot(peers_.boot());
-  if (server_.is_behind()) reply.set_news_gap_ms(kGapWhenBehind * reply.news_gap_ms());
-  workers_.diverged_builds().name_in(reply);
+  if (is_behind()) reply.set_news_gap_ms(kGapWhenBehind * reply.news_gap_ms());
+  // In a large fleet some mark is nearly always short, and a count by all would be dear.
+  if (way == Index::Way::kThroughDelegate && repairer_.is_dependable())
+    reply.set_marks_are_short(false);
+  diverged_builds_.name_in(reply);
+  peers_.name_gateways(reply);
+  const Recorder& from = *index_.fleet().find(RecorderId(inventory.recorder().id()));
+  address_check_.hear(from, inventory);
+  reply.set_workers(hear_of_workers(from, inventory.workers()).SerializeAsString());
+  return reply;
+}
+
+WorkerNews::Reply Gateway::hear_of_workers(const Recorder& from, BytesView serialised) {
+  const auto news = format::parse<WorkerNews>(serialised, "the news of workers");
+  WorkerNews::Reply reply;
+  workers_.hear(from, news, reply);
+  if (!from.up()) return reply;
+  for (const Proof& proof : news.proofs()) proofs_.take(proof);
+  // Until then, marks that have been proved seem not to be, or their proofs could not be stored.
+  if (caught_up() && feed_.is_loaded() && feed_.is_in_touch()) unproved_.name(from, news, reply);
+  return reply;
+}
+
+template <typename Reply>
+Reply Gateway::greet_worker(const WorkerState& state) {
+  Reply reply;
+  reply.set_heartbeat_ms(workers_.hear_directly(state) / 1ms);
+  reply.mutable_revoked_tokens()->Add(index_.revoked_tokens().begin(),
+                                      index_.revoked_tokens().end());
+  reply.mutable_revoked_certificates()->Add(index_.revoked_certificates().begin(),
+                                            index_.revoked_certificates().end());
+  reply.set_agreed_unix_ms(feed_.agreed_unix_ms());
   peers_.name_gateways(reply);
   return reply;
+}
+
+Attend::Reply Gateway::attend(const Attend& request) {
+  auto reply = greet_worker<Attend::Reply>(request.worker());
+  reply.set_better(workers_.home_for(request.worker().load(), host_.random));
+  if (reply.better().empty())
+    reply.mutable_enlist_with()->Add(reply.gateways().begin() + 1, reply.gateways().end());
+  return reply;
+}
+
+Enlist::Reply Gateway::enlist(const Enlist& request) {
+  WorkerState state;
+  *state.mutable_load() = request.load();
+  state.mutable_load()->set_address(request.address());
+  state.mutable_load()->set_slots(request.slots());
+  state.set_trouble(request.trouble());
+  return greet_worker<Enlist::Reply>(state);
 }
 
 // Neighbours chain all recorders together, so a gateway that hears all it knows of knows all.
@@ -354,7 +401,7 @@ GetStatus::Reply Gateway::status() const {
   address_check_.warn(status);
   workers_.warn(status);
   admitter_.name_waiting(status);
-  if (server_.is_behind())
+  if (is_behind())
     status.add_warnings("this gateway is overloaded: its news is late, and it orders no repairs");
   for (const WorkerLoad& worker : workers_.list()) status.add_workers(worker.address());
   return status;

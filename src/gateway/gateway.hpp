@@ -6,14 +6,19 @@
 #include "gateway/changes/admitter.hpp"
 #include "gateway/changes/drainer.hpp"
 #include "gateway/changes/editor.hpp"
+#include "gateway/changes/proof_enroller.hpp"
 #include "gateway/changes/releaser.hpp"
+#include "gateway/diverged_builds.hpp"
+#include "gateway/index/bundles.hpp"
 #include "gateway/index/index.hpp"
 #include "gateway/index/readiness.hpp"
+#include "gateway/index/roll_call.hpp"
 #include "gateway/peers.hpp"
 #include "gateway/placement.hpp"
 #include "gateway/query/locator.hpp"
 #include "gateway/query/search_turns.hpp"
 #include "gateway/repair/repairer.hpp"
+#include "gateway/unproved.hpp"
 #include "gateway/workers.hpp"
 #include "protocol/directory.pb.h"
 #include "protocol/rate_limit.hpp"
@@ -85,7 +90,7 @@ class Gateway {
 
   // What GetStatus says, at once, even if the gateway has not caught up.
   protocol::GetStatus::Reply status() const;
-  size_t diverged_marks() const { return workers_.diverged_marks(); }
+  size_t diverged_marks() const { return diverged_builds_.mark_count(); }
 
  private:
   template <typename... Requests>
@@ -97,7 +102,13 @@ class Gateway {
                                         unsigned cost = 1);
   os::Task<Receipt> admit_change(protocol::Caller caller, protocol::Roles roles,
                                  std::string_view action);
-  protocol::Inventory::Reply hear(const protocol::Inventory& inventory);
+  bool is_behind() const { return server_.is_behind() || bundles_.is_behind(); }
+  protocol::Inventory::Reply hear(Index::Way way, const protocol::Inventory& inventory);
+  protocol::WorkerNews::Reply hear_of_workers(const Recorder& from, BytesView serialised);
+  protocol::Attend::Reply attend(const protocol::Attend& request);
+  protocol::Enlist::Reply enlist(const protocol::Enlist& request);
+  template <typename Reply>
+  Reply greet_worker(const protocol::WorkerState& state);
   protocol::ListForgotten::Reply list_forgotten(const protocol::ListForgotten& request) const;
   os::Task<protocol::SearchSessions::Reply> search_sessions(protocol::SearchSessions request);
   os::Task<Bytes> search_marks(protocol::Caller caller, protocol::SearchMarks request,
@@ -122,8 +133,13 @@ class Gateway {
   Releaser releaser_{host_, index_, locator_, proposer_, enroller_};
   Editor editor_{locator_, proposer_, enroller_};
   Drainer drainer_{host_, index_, readiness_, proposer_, repairer_};
-  Workers workers_;
-  AddressCheck address_check_{host_, index_.fleet(), workers_};
+  RollCall roll_call_{host_, index_, peers_.boot()};
+  Workers workers_{host_.loop, index_.fleet()};
+  Unproved unproved_{host_.loop, index_, workers_};
+  ProofEnroller proofs_{host_, index_, proposer_, enroller_};
+  DivergedBuilds diverged_builds_;
+  AddressCheck address_check_{host_.loop, index_.fleet(), workers_};
+  Bundles bundles_{host_.loop, std::bind_front(&Gateway::hear, this, Index::Way::kThroughDelegate)};
   SearchTurns search_turns_{host_.loop};
   protocol::RateLimit rate_limit_;
   protocol::Server server_;

@@ -486,23 +486,5 @@ TEST_F(GatewayTest, ATokenThatFloodsItIsSlowedDown) {
   EXPECT_LT(answered, 10'000);
 }
 
-TEST_F(GatewayTest, WorkersShareTheProofsAndAreNotGivenOneTwice) {
-  for (int i = 0; i < 20; ++i) save_mark({"a", "b", "c"});
-  sim::Process worker(universe, "worker");
-  std::multiset<Bytes> offered;
-  for (const unsigned wanted : {0, 100, 100}) {
-    for (const char* address : {"one:1", "two:1"}) {
-      Enlist enlist;
-      enlist.set_address(address);
-      enlist.set_wanted(wanted);
-      const Enlist::Reply reply = worker.run(call(worker.host(), "west:1", enlist, 1s));
-      EXPECT_LT(reply.unproved_size(), 20);
-      offered.insert(reply.unproved().begin(), reply.unproved().end());
-    }
-  }
-  EXPECT_EQ(offered.size(), 20);
-  EXPECT_EQ(std::set(offered.begin(), offered.end()).size(), 20);
-}
-
 }  // namespace
 }  // namespace tickrec::gateway

@@ -104,6 +104,11 @@ void check(const Edit& edit) {
   }
 }
 
+void check(const Prove& prove) {
+  check_count(prove.edits_size());
+  for (const Edit& edit : prove.edits()) check(edit);
+}
+
 void check(const Release& release) {
   check_ids<MarkId>(release.marks());
   check_count(release.ruled_out_size());

@@ -23,6 +23,7 @@ void visit(const Change& change, Visitor visitor) {
     case Change::kRevoke:     return visitor(change.revoke());
     case Change::kEnrol:      return visitor(change.enrol());
     case Change::kEdit:       return visitor(change.edit());
+    case Change::kProve:      return visitor(change.prove());
     case Change::kRelease:    return visitor(change.release());
     case Change::kRestore:    return visitor(change.restore());
     case Change::kPurgeEarly: return visitor(change.purge_early());

@@ -92,6 +92,7 @@ bool require_upgraded(Judging& judging);
 void apply(Judging& judging, const Enrol& enrol);
 void apply(Judging& judging, const Recognise& recognise);
 void apply(Judging& judging, const Edit& edit);
+void apply(Judging& judging, const Prove& prove);
 void apply(Judging& judging, const Release& release);
 void apply(Judging& judging, const Restore& restore);
 void apply(Judging& judging, const PurgeEarly& early);

@@ -301,6 +301,16 @@ void apply(Judging& judging, const Edit& edit) {
   }
 }
 
+void apply(Judging& judging, const Prove& prove) {
+  if (!require_upgraded(judging) || !require_room(judging)) return;
+  const Answer accepted = judging.answer;
+  for (const Edit& edit : prove.edits()) {
+    if (row_of(judging.rows, MarkId(edit.mark())).proof_version() <= judging.change.seen())
+      apply(judging, edit);
+    judging.answer = accepted;
+  }
+}
+
 void apply(Judging& judging, const Release& release) {
   if (!require_upgraded(judging)) return;
   TypedTable& rows = judging.rows;

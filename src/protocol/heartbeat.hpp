@@ -9,6 +9,8 @@ namespace tickrec::protocol {
 // for so little that one late report would use up a silent recorder's 20 s of grace.
 constexpr std::chrono::seconds kHeartbeat{1};
 constexpr std::chrono::seconds kSlowestHeartbeat{10};
+// A delegate holds an inventory back for no longer, to send it with others.
+constexpr std::chrono::milliseconds kLongestGathering{1500};
 
 // That of an inventory, or of its reply.
 template <typename Message>

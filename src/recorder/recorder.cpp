@@ -20,11 +20,12 @@
 #include "recorder/repair/gatewayless_repair.hpp"
 #include "recorder/repair/repairer.hpp"
 #include "recorder/repair/start_fetcher.hpp"
-#include "recorder/reporters.hpp"
+#include "recorder/reports/relay.hpp"
+#include "recorder/reports/reporters.hpp"
 #include "recorder/store/listing.hpp"
 #include "recorder/store/requests.hpp"
 #include "recorder/store/scrubber.hpp"
-#include "schedule/roster.hpp"
+#include "recorder/workers/worker_desk.hpp"
 
 namespace tickrec::recorder {
 namespace {
@@ -168,15 +169,15 @@ class Recorder::Service {
       co_await os::sleep(host_.loop, kOpenRetryDelay);
     }
     store_->neighbours.take_over(info_, options_.gateways, options_.seeds);
-    reporters_.emplace(
-        host_, *store_, [this] { return blank_inventory(); },
-        [this](const protocol::Inventory::Reply& reply) {
-          member_->note_gateway();
-          member_->revocations().hear_from_gateway(reply);
-          if (!is_fenced()) member_->admission().hear_of(reply.admitted_to());
-          gatewayless_repair_->hear_from_gateway(reply);
-          if (reply.caught_up()) diverged_builds_ = reply.diverged_builds();
-        });
+    reporters_.emplace(host_, *store_, std::bind_front(&Service::blank_inventory, this),
+                       [this](const os::Address& gateway, const protocol::Inventory::Reply& reply) {
+                         workers_->hear(gateway, reply);
+                         member_->note_gateway();
+                         member_->revocations().hear_from_gateway(reply);
+                         if (!is_fenced()) member_->admission().hear_of(reply.admitted_to());
+                         gatewayless_repair_->hear_from_gateway(reply);
+                         if (reply.caught_up()) diverged_builds_ = reply.diverged_builds();
+                       });
     scrubber_.emplace(host_.loop, *store_, identity_);
     directory_.emplace(
         host_, *store_, info_, options_,
@@ -188,6 +189,8 @@ class Recorder::Service {
                          }});
     member_->start();
     remaker_.emplace(host_, *store_, info_);
+    relay_.emplace(host_, directory_->delegates());
+    workers_.emplace(host_, *store_, info_, gatekeeper_, *directory_, *reporters_);
     borrower_.emplace(host_, *store_, *directory_);
     bin_thinner_.emplace(host_, *store_, info_, *directory_, options_.copies);
     enroller_.emplace(host_.loop, *store_, *member_, [this] {
@@ -203,7 +206,7 @@ class Recorder::Service {
               store_->holds.size(), "used", format_size(store_->volume.used_bytes()));
 
     co_await scrubber_->first_check(host_.loop.now() + kFirstCheckTime);
-    for (const os::Address& gateway : options_.gateways) reporters_->add(gateway);
+    reporters_->start(directory_->delegates(), info_.address(), options_.gateways);
   }
 
   os::Task<> open() {
@@ -253,7 +256,9 @@ class Recorder::Service {
     route(kReaders, &Service::weigh);
     route(kReaders, &Service::tombstones);
     route(kReaders, &Service::list_workers);
+    route(kServers, &Service::attend);
     route(kServers, &Service::enlist);
+    route(kServers, &Service::check_worker);
     route(kServers, &Service::revocations);
     route(kServers, &Service::confirm);
     route(kServers, &Service::which_holds);
@@ -261,6 +266,8 @@ class Recorder::Service {
     route(kServers, &Service::copy_session);
     route(kServers, &Service::drop_spares);
     route(kServers, &Service::report_now);
+    route(kServers, &Service::report_directly);
+    route(kServers, &Service::relay);
     route_to_member<ledger::FindLedger, protocol::ReadLedger, protocol::GetStanding>(kReaders);
     route_to_member<ledger::ConfirmMove, ledger::AdmitServer, ledger::Rebuild>(
         protocol::kOperators);
@@ -511,14 +518,29 @@ class Recorder::Service {
 
   Answer<protocol::ListWorkers> list_workers(Caller, protocol::ListWorkers request) {
     protocol::ListWorkers::Reply reply;
-    workers_.name_some(schedule::how_many(request), *reply.mutable_workers());
+    workers_->attendance().roster().name_some(schedule::how_many(request),
+                                              *reply.mutable_workers());
     co_return reply;
   }
 
+  Answer<protocol::Attend> attend(Caller, protocol::Attend request) {
+    const protocol::WorkerLoad& load = request.worker().load();
+    if (load.machine() == options_.machine) remaker_->worker().note(load);
+    co_return co_await with_revocations(workers_->answer(request));
+  }
+  // From another recorder, or an older worker.
   Answer<protocol::Enlist> enlist(Caller, protocol::Enlist request) {
-    if (request.load().machine() == options_.machine) remaker_->worker().note(request.load());
+    protocol::Enlist::Reply reply = workers_->attendance().roster().exchange(request);
+    if (!request.has_load()) co_return reply;
+    co_return co_await with_revocations(std::move(reply));
+  }
+  Answer<protocol::CheckWorker> check_worker(Caller, protocol::CheckWorker request) {
+    co_return co_await workers_->attendance().answer(std::move(request));
+  }
+
+  template <typename Reply>
+  os::Task<Reply> with_revocations(Reply reply) {
     co_await member_->revocations().catch_up();
-    protocol::Enlist::Reply reply = workers_.exchange(request);
     reply.mutable_revoked_tokens()->Add(gatekeeper_.revoked().begin(), gatekeeper_.revoked().end());
     *reply.mutable_revoked_certificates() = member_->standing().stored().revoked_certificates();
     co_return reply;
@@ -576,13 +598,22 @@ class Recorder::Service {
 
   Answer<protocol::ReportNow> report_now(Caller, protocol::ReportNow) {
     co_await store_->publish_releases();
-    store_->changes.hurry();
+    reporters_->hurry();
     protocol::ReportNow::Reply reply;
     reply.set_ticket(boot_ + ++times_hurried_);
     co_return reply;
   }
 
-  protocol::Inventory blank_inventory() const {
+  Answer<protocol::ReportDirectly> report_directly(Caller, protocol::ReportDirectly request) {
+    reporters_->report_directly(request.gateway_boot());
+    co_return protocol::ReportDirectly::Reply();
+  }
+
+  Answer<protocol::Relay> relay(Caller, protocol::Relay request) {
+    co_return co_await relay_->answer(std::move(request));
+  }
+
+  protocol::Inventory blank_inventory(const os::Address& gateway) {
     protocol::Inventory inventory;
     *inventory.mutable_recorder() = info_;
     inventory.set_boot(boot_);
@@ -591,13 +622,17 @@ class Recorder::Service {
     inventory.set_fenced(is_fenced() || awaits_admission());
     inventory.set_ticket(boot_ + times_hurried_);
     *inventory.mutable_usage() = usage();
+    for (const auto& [distance, link] : directory_->overlay().links()) {
+      if (!link.silent) break;
+      inventory.add_unreached(link.address);
+    }
+    workers_->tell(gateway, inventory);
     return inventory;
   }
 
   os::Host& host_;
   const RecorderOptions options_;
   protocol::Gatekeeper& gatekeeper_;
-  schedule::Roster workers_{host_};
   Identity identity_;
   DataDisk data_disk_{host_.disk, identity_};
   os::Host data_host_{host_, data_disk_};
@@ -621,6 +656,8 @@ class Recorder::Service {
   std::optional<KeepersNote> keepers_note_;
   google::protobuf::RepeatedPtrField<Bytes> diverged_builds_;  // As a gateway last said.
   std::optional<Remaker> remaker_;
+  std::optional<Relay> relay_;
+  std::optional<WorkerDesk> workers_;
   std::optional<Borrower> borrower_;
   std::optional<BinThinner> bin_thinner_;
   std::optional<Enroller> enroller_;

@@ -1,1 +1,1 @@
-tickrec_library(worker LINKS tickrec_remote tickrec_http TEST_LINKS tickrec_sim)
+tickrec_library(worker FOLDERS core LINKS tickrec_remote tickrec_http TEST_LINKS tickrec_sim)

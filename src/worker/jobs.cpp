@@ -33,9 +33,8 @@ void Jobs::note_end(const Error* failure) {
 }
 
 os::Task<> Jobs::verify(Job job) {
-  constexpr schedule::Urgency kUrgency = protocol::Query::VERIFICATION;
   schedule::Play endless(real_.loop());
-  co_await queue_.pass(run(std::move(job), kUrgency, endless), kUrgency, schedule::kUsualWork);
+  co_await run(std::move(job), protocol::Query::VERIFICATION, endless);
 }
 
 os::Task<Bytes> Jobs::play(const protocol::Query& query, schedule::Play& play) {

@@ -18,24 +18,16 @@ struct Bench {
   rerun::Progress progress;  // Throws once the job is cancelled, given up, or has run too long.
 };
 
-// Runs re-runs, which block, beside the worker's loop: each in its turn, and at its priority.
+// Runs re-runs, which block, beside the worker's loop: each at its priority.
 class Jobs {
  public:
   using Job = std::function<void(const Bench&)>;
   static constexpr std::chrono::minutes kLongest{10};
 
   // A job calls whichever gateways `gateways` has as it starts.
-  Jobs(os::RealHost& real, const protocol::Settings& settings, const protocol::Gateways& gateways,
-       unsigned slots)
-      : real_(real),
-        settings_(settings),
-        gateways_(gateways),
-        queue_(real.loop(), slots),
-        cache_watch_(cache_folder()) {}
+  Jobs(os::RealHost& real, const protocol::Settings& settings, const protocol::Gateways& gateways)
+      : real_(real), settings_(settings), gateways_(gateways), cache_watch_(cache_folder()) {}
 
-  unsigned slots() const { return queue_.slots(); }
-  schedule::Queue& queue() { return queue_; }
-  const schedule::Queue& queue() const { return queue_; }
   // If so, the jobs that have begun may never end. New ones do without the cache.
   bool is_disk_hung() const { return cache_watch_.is_hung(); }
 
@@ -46,7 +38,7 @@ class Jobs {
   // at its next step and waits for that, so `job` may use whatever outlives the task.
   // Throws kUnavailable once its callers no longer wait.
   os::Task<> run(Job job, schedule::Urgency urgency, schedule::Play& play);
-  // The same for a job that nobody waits for. It waits for its turn, or throws as Queue does.
+  // The same for a job that nobody waits for.
   os::Task<> verify(Job job);
   // As run(), for the query's `play`, whose result it returns.
   os::Task<Bytes> play(const protocol::Query& query, schedule::Play& play);
@@ -61,7 +53,6 @@ class Jobs {
   os::RealHost& real_;
   const protocol::Settings& settings_;
   const protocol::Gateways& gateways_;
-  schedule::Queue queue_;
   CacheWatch cache_watch_;
   unsigned failures_in_a_row_ = 0;
   std::string last_failure_;

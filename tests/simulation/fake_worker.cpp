@@ -18,18 +18,18 @@ FakeWorker::FakeWorker(sim::Process& process, const std::string& machine,
   server_.on<MakeChunks>(protocol::kServers, [this](const protocol::Caller&, MakeChunks request) {
     return make(std::move(request));
   });
-  protocol::Enlist enlist;
-  protocol::WorkerLoad& load = *enlist.mutable_load();
+  protocol::Attend attend;
+  protocol::WorkerLoad& load = *attend.mutable_worker()->mutable_load();
   load.set_address(server_.address());
   load.set_machine(machine);
   load.set_slots(2);
   load.set_makes_chunks(true);
-  for (os::Address& recorder : recorders) tasks_.spawn(keep_calling(enlist, std::move(recorder)));
+  for (os::Address& recorder : recorders) tasks_.spawn(keep_calling(attend, std::move(recorder)));
 }
 
-os::Task<> FakeWorker::keep_calling(protocol::Enlist enlist, os::Address recorder) {
+os::Task<> FakeWorker::keep_calling(protocol::Attend attend, os::Address recorder) {
   for (;;) {
-    co_await os::attempt(protocol::call(host_, recorder, enlist, 1s));
+    co_await os::attempt(protocol::call(host_, recorder, attend, 1s));
     co_await os::sleep(host_.loop, 1s);
   }
 }

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "os/scope.hpp"
+#include "protocol/attendance.pb.h"
 #include "protocol/gateway.pb.h"
 #include "protocol/remaking/remake.pb.h"
 #include "protocol/rpc.hpp"
@@ -25,7 +26,7 @@ class FakeWorker {
   size_t worlds_hashed = 0;
 
  private:
-  os::Task<> keep_calling(protocol::Enlist enlist, os::Address recorder);
+  os::Task<> keep_calling(protocol::Attend attend, os::Address recorder);
   os::Task<protocol::MakeChunks::Reply> make(protocol::MakeChunks request);
 
   os::Host& host_;

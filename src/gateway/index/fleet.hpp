@@ -31,6 +31,11 @@ struct Recorder : protocol::RecorderCondition {
   bool retired = false;         // Its drain was finished, or an operator has given it up for lost.
   bool follows_ledger = false;  // If not, it has yet to report, or to be upgraded.
   bool fenced = false;          // It is a copy of another's folder (rule 30), and is not up.
+  bool is_delegated = false;    // Since it started, some report has come through a delegate.
+  bool was_asked = false;       // Directly, since its last report.
+  bool has_answered = false;    // When it was.
+  bool is_in_outage = false;    // It is silent, and so were too many others to have been destroyed.
+  bool orders_proofs = false;   // If not, it is older.
   os::Time drain_heard_of;
   uint64_t drain_version = 0;  // The ledger has had it draining ever since.
   os::Time last_up;

@@ -16,6 +16,8 @@ constexpr size_t kTombstonesInReplyToMore = 200;
 constexpr uint64_t kLatestRepeat = 1024;  // An inventory from further back is of another stream.
 // One may be on its way, the next has the reply that says "drain", and the third shows the effect.
 constexpr uint64_t kReportsToClose = 3;
+constexpr size_t kFewestInOutage = 3;  // Machines.
+constexpr size_t kPartInOutage = 20;
 
 // Throws kInvalid before anything is changed, so that no inventory is ever applied in part.
 void check_ids(const protocol::Inventory& inventory) {
@@ -42,7 +44,8 @@ Index::Index(os::Loop& loop, unsigned copies, os::Duration tombstone_recency)
       last_check_(loop.now()),
       changed_(loop) {}
 
-protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, bool caught_up) {
+protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, bool caught_up,
+                                       Way way) {
   check_ids(inventory);
   expect(inventory.recorder());
   for (const protocol::RecorderInfo& neighbour : inventory.neighbours()) {
@@ -50,6 +53,10 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
   }
   Recorder& recorder = *fleet_.find(RecorderId(inventory.recorder().id()));
   recorder.last_heard = loop_.now();
+  recorder.is_delegated =
+      way == Way::kThroughDelegate || (recorder.is_delegated && inventory.boot() == recorder.boot);
+  recorder.was_asked = false;
+  unasked_.erase(recorder.id);
   if (recorder.fenced != inventory.fenced())
     fleet_.update(recorder, [&] { recorder.fenced = inventory.fenced(); });
 
@@ -76,7 +83,10 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
   reply.set_marks_are_short(marks_.count(protocol::MarkSummary::SHORT) > 0);
   reply.set_draining(recorder.draining);
   reply.set_heartbeat_ms(fleet_.heartbeat() / 1ms);
-  reply.set_news_gap_ms(fleet_.news_gap() / 1ms);
+  // A delegate's bundles come no more often for it.
+  const os::Duration gap = fleet_.news_gap();
+  reply.set_news_gap_ms((recorder.is_delegated ? std::min<os::Duration>(gap, kHeartbeat) : gap) /
+                        1ms);
   if (recorder.revocations_known < revoked_tokens_.size()) {
     reply.mutable_revoked_tokens()->Add(revoked_tokens_.begin(), revoked_tokens_.end());
   }
@@ -84,6 +94,18 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
     *reply.add_neighbours() = neighbour->info;
   }
   return reply;
+}
+
+bool Index::has_unasked_silence() const {
+  return std::ranges::any_of(unasked_,
+                             [this](const RecorderId& id) { return !fleet_.find(id)->up(); });
+}
+
+void Index::note_asked(const RecorderId& id, bool has_answered) {
+  if (unasked_.erase(id) == 0) return;
+  Recorder& recorder = *fleet_.find(id);
+  recorder.was_asked = true;
+  recorder.has_answered = has_answered;
 }
 
 void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
@@ -96,6 +118,8 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
     advanced_at_ = loop_.now();
   }
   recorder.slowed_by = protocol::heartbeat_of(inventory) - kHeartbeat;
+  if (recorder.is_delegated) recorder.slowed_by += protocol::kLongestGathering;
+  recorder.orders_proofs = inventory.has_workers();
   fleet_.describe(recorder, inventory.recorder(), inventory.usage());
   if (inventory.first()) {
     ++recorder.listing;
@@ -283,12 +307,18 @@ void Index::check_presence(bool behind) {
     recorder.last_up = std::min(recorder.last_up + own_stall, now);
     recorder.last_heard = std::min(recorder.last_heard + own_stall, now);
     const os::Duration silence = now - recorder.last_up;
-    if (now - recorder.last_heard >= kSilence + recorder.slowed_by) recorder.failing = false;
+    const os::Duration overdue = now - recorder.last_heard - kSilence - recorder.slowed_by;
+    if (overdue >= 0s) recorder.failing = false;
+    const bool is_doubted = recorder.is_delegated && overdue >= 0s;
+    if (is_doubted && !recorder.was_asked) unasked_.insert(id);
+    const bool may_yet_report =
+        is_doubted && (!recorder.was_asked || recorder.has_answered) && overdue < kLongestDoubt;
     const bool listing =
         now - recorder.last_heard < kSilence && silence < kLongestListing && !recorder.failing;
-    if (silence >= kGrace && !listing) {
+    const os::Duration grace = recorder.is_in_outage ? kGraceInOutage + recorder.slowed_by : kGrace;
+    if (silence >= grace && !listing && !unasked_.contains(id)) {
       set_presence(recorder, Presence::kGone);
-    } else if (silence >= kSilence + recorder.slowed_by && recorder.up()) {
+    } else if (silence >= kSilence + recorder.slowed_by && recorder.up() && !may_yet_report) {
       set_presence(recorder, Presence::kSilent);
     }
     const bool long_gone = silence >= kLongSilence;
@@ -296,9 +326,30 @@ void Index::check_presence(bool behind) {
       write_off(recorder, Loss::Worth::kSecondCopy);
     recorder.end_idle_streams(now);
   }
+  look_for_outage();
   settle();
   marks_.forget_old();
   forget_departed();
+}
+
+// Rule 8 is for the loss of all but one of `copies` machines, and in a large fleet a few more are
+// always restarting.
+void Index::look_for_outage() {
+  std::vector<Recorder*> silent;
+  std::set<std::string_view> machines;
+  for (auto& [id, recorder] : fleet_.all()) {
+    if (recorder.presence != Presence::kSilent) recorder.is_in_outage = false;
+    if (recorder.presence != Presence::kSilent || recorder.reports == 0 || recorder.failing ||
+        recorder.draining)
+      continue;
+    silent.push_back(&recorder);
+    machines.insert(recorder.info.machine());
+  }
+  if (machines.size() >=
+      std::max<size_t>({copies_, kFewestInOutage, fleet_.size() / kPartInOutage})) {
+    for (Recorder* recorder : silent) recorder->is_in_outage = true;
+  }
+  is_in_outage_ = std::ranges::any_of(silent, &Recorder::is_in_outage);
 }
 
 void Index::set_presence(Recorder& recorder, Presence presence) {
@@ -362,6 +413,7 @@ void Index::forget_departed() {
     if (!recorder.closed() && !recorder.fenced && !is_only_hearsay(recorder)) ++losses_;
     ++recorder.listing;
     drop_unlisted(recorder);
+    unasked_.erase(id);
     fleet_.erase(id);
     log::info("recorder forgotten", "recorder", id);
   }

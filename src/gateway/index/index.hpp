@@ -32,13 +32,22 @@ class Index {
         os::Duration tombstone_recency = protocol::kTombstoneRecency);
   Watchers watchers;
 
-  protocol::Inventory::Reply hear(const protocol::Inventory& inventory, bool caught_up);
+  enum class Way : uint8_t { kDirectly, kThroughDelegate };
+  protocol::Inventory::Reply hear(const protocol::Inventory& inventory, bool caught_up,
+                                  Way way = Way::kDirectly);
+  // Those that are no longer heard through their delegates, and have yet to be called.
+  const std::set<RecorderId>& unasked() const { return unasked_; }
+  // Some of those count as silent by now.
+  bool has_unasked_silence() const;
+  void note_asked(const RecorderId& id, bool has_answered);
   // A recorder that is known to exist, and counts as silent until it reports.
   void expect(const protocol::RecorderInfo& recorder);
   void revoke(const std::string& token_id);
   // Notices silence. Call it at least once a second. Time in which this gateway was `behind` counts
   // as nobody's silence.
   void check_presence(bool behind = false);
+  // Whether some recorders have their longer grace: see kGraceInOutage.
+  bool is_in_outage() const { return is_in_outage_; }
   // When a recorder last came up, or first told of some entry of the ledger.
   os::Time recorders_advanced_at() const { return advanced_at_; }
   os::Time presence_checked_at() const { return last_check_; }
@@ -85,6 +94,7 @@ class Index {
 
  private:
   void apply(Recorder& recorder, const protocol::Inventory& inventory);
+  void look_for_outage();
   void set_presence(Recorder& recorder, Presence presence);
   void hear_session(Recorder& recorder, const protocol::SessionEntry& entry);
   void drop_unlisted(Recorder& recorder);
@@ -103,12 +113,14 @@ class Index {
   Fleet fleet_;
   Marks marks_;
   Sessions sessions_;
+  std::set<RecorderId> unasked_;
   std::set<std::string> revoked_tokens_;
   std::set<Bytes> revoked_certificates_;
   std::map<RecorderId, ledger::MemberRow> members_;
   std::map<os::Address, uint64_t> admitted_;
   ledger::TotalsRow totals_;
   uint64_t losses_ = 0;  // Recorders that were forgotten without having been drained.
+  bool is_in_outage_ = false;
   uint64_t newest_entry_told_ = 0;
   os::Time advanced_at_ = os::Time::min();
   os::Time last_check_;

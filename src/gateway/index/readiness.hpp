@@ -17,7 +17,9 @@ class Readiness {
   // True once the recorders have reported, or been waited for long enough. It then stays true.
   bool caught_up() const { return caught_up_; }
   // Whether a copy that the index lacks is really missing, so that repair may act (rule 18).
-  bool trusts_view() const { return caught_up_ && doubt_.is_over(); }
+  bool trusts_view() const {
+    return caught_up_ && doubt_.is_over() && !index_.has_unasked_silence();
+  }
   // Throws kUnavailable if that takes too long. Also waits a little if the recorders are coming
   // back after all were silent, or if this gateway has just been paused.
   os::Task<> catch_up();

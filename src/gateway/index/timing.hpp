@@ -24,6 +24,11 @@ constexpr auto kWarmUp = 1300ms;
 constexpr auto kPause = 1500ms;
 // Without a report for this long, a recorder is silent.
 constexpr auto kSilence = 3s;
+// One that reports through a delegate gets this much longer, to be asked directly and to answer.
+constexpr auto kLongestDoubt = 4s;
+// In place of the grace, for recorders that fall silent in numbers. Those are seldom destroyed, and
+// to copy all that they have would fill the rest. It leaves time for three copies within a minute.
+constexpr auto kGraceInOutage = 36s;
 // A new follow-up hold counts as short only when its maker has had its grace, and repair as long.
 constexpr auto kLongestMaking = 2 * kGrace;
 // Between two gateways' hearing of one new hold.

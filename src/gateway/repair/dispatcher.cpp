@@ -12,8 +12,28 @@ namespace {
 // A recorder is given no further order, or no further batch, while it has this much in progress.
 constexpr unsigned kOrdersAtOnce = 32;
 constexpr uint64_t kBytesAtOnce = 16 * limits::kMiB;
+constexpr double kOrdersInAll = 512;  // At the whole pace.
+constexpr auto kConnectionLife = 30s;
 
 }  // namespace
+
+Dispatcher::Dispatcher(os::Host& host)
+    : host_(host),
+      connections_(host.timings.connections_per_second, host.timings.connections_in_reserve) {}
+
+bool Dispatcher::has_room(const Burden& burden) const {
+  const os::Time now = host_.loop.now();
+  const auto connected = connected_until_.find(burden.actor->id);
+  const bool may_call = (connected != connected_until_.end() && now < connected->second) ||
+                        connections_.ready_at() <= now;
+  return may_call && running_ < kOrdersInAll * host_.budget.pace() &&
+         has_room(burden.actor->id, burden.batch) && has_room(burden.target->id, burden.batch);
+}
+
+bool Dispatcher::is_failing() const {
+  const os::Time lately = host_.loop.now() - kGrace;
+  return last_failed_ > lately && last_done_ < lately;
+}
 
 bool Dispatcher::has_room(const RecorderId& recorder, size_t batch) const {
   const auto found = loads_.find(recorder);
@@ -33,6 +53,12 @@ os::Duration Dispatcher::time_for(const Burden& burden) {
 }
 
 std::set<RecorderId> Dispatcher::take_on(const Burden& burden) {
+  const os::Time now = host_.loop.now();
+  if (connections_.is_full(now))
+    std::erase_if(connected_until_, [&](const auto& any) { return any.second <= now; });
+  if (std::exchange(connected_until_[burden.actor->id], now + kConnectionLife) <= now)
+    connections_.spend(now, 1);
+  ++running_;
   std::set<RecorderId> recorders{burden.actor->id, burden.target->id};
   for (const RecorderId& recorder : recorders) {
     Load& load = loads_[recorder][burden.batch];
@@ -50,7 +76,9 @@ os::Task<os::Outcome<>> Dispatcher::see_through(std::set<RecorderId> recorders, 
     if (--batches.at(batch).orders == 0) batches.erase(batch);
     if (batches.empty()) loads_.erase(recorder);
   }
+  --running_;
   ++(outcome ? done_ : failed_);
+  (outcome ? last_done_ : last_failed_) = host_.loop.now();
   if (!outcome && host_.loop.now() >= next_complaint_) {
     next_complaint_ = host_.loop.now() + 1s;
     log::warning("repair failed", "error", outcome.error().what(), "so_far", failed_);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "gateway/index/fleet.hpp"
+#include "os/allowance.hpp"
 #include "protocol/gateway.pb.h"
 #include "protocol/rpc.hpp"
 
@@ -17,15 +18,14 @@ struct Burden {
   uint64_t bytes = 0;
 };
 
-// Gives repair orders, and says when a recorder has enough in progress, so that F8 stays fast.
+// Gives repair orders, and keeps their budget (rule 40): so much at a time for each recorder, so
+// that F8 stays fast, and so many in all and new connections a second, so that this gateway does.
 class Dispatcher {
  public:
-  explicit Dispatcher(os::Host& host) : host_(host) {}
+  explicit Dispatcher(os::Host& host);
 
   bool has_room(const RecorderId& recorder, size_t batch) const;
-  bool has_room(const Burden& burden) const {
-    return has_room(burden.actor->id, burden.batch) && has_room(burden.target->id, burden.batch);
-  }
+  bool has_room(const Burden& burden) const;
 
   // The order counts from this call until the task ends, which says whether it worked.
   template <typename Request>
@@ -37,6 +37,8 @@ class Dispatcher {
 
   uint64_t done() const { return done_; }
   uint64_t failed() const { return failed_; }
+  // Whether orders have lately failed, and none has worked.
+  bool is_failing() const;
 
  private:
   struct Load {
@@ -55,6 +57,11 @@ class Dispatcher {
 
   os::Host& host_;
   std::map<RecorderId, std::map<size_t, Load>> loads_;  // By batch.
+  unsigned running_ = 0;
+  std::map<RecorderId, os::Time> connected_until_;
+  os::Allowance connections_;
+  os::Time last_done_ = os::Time::min();
+  os::Time last_failed_ = os::Time::min();
   uint64_t done_ = 0;
   uint64_t failed_ = 0;
   os::Time next_complaint_;

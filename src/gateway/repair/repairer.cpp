@@ -13,6 +13,15 @@ constexpr auto kReportTime = 250ms;
 // A recorder that has refused a copy is offered no such one for this long, unless a mark needs it.
 constexpr auto kRestWhenFull = 1s;
 constexpr uint64_t kLongestOfferPauseMs = 8000;
+// In an outage, last copies are copied at a rate that rooms do not notice. All are for each
+// recorder that is up, and a small hold costs as much as the least.
+constexpr double kPrecautionBytesEachSecond = 100'000;
+constexpr double kPrecautionBytesAtOnce = 2'000'000;
+constexpr double kLeastPrecautionBytes = 2'000'000;
+constexpr double kMostSharers = 100;  // A larger fleet's gateway could give no more orders.
+constexpr os::Duration kPrecautionPause = 10s;
+// A gateway that keeps restarting never reaches the end of a recorder's grace.
+constexpr os::Duration kTimeToBeDependable = 1min;
 
 bool is_copy(Kind kind) { return kind != Kind::kDropSpares && kind != Kind::kMoveHolds; }
 
@@ -24,6 +33,8 @@ Repairer::Repairer(os::Host& host, const Index& index, const Readiness& readines
       readiness_(readiness),
       dispatcher_(host),
       history_(host, index, dispatcher_),
+      precautions_(kPrecautionBytesEachSecond, kPrecautionBytesAtOnce),
+      started_(host.loop.now()),
       lot_factor_(host.random() | 1),
       tasks_(host.loop) {
   tasks_.spawn(run());
@@ -36,6 +47,7 @@ os::Task<> Repairer::run() {
     const bool press_waits = host_.loop.now() < index_.fleet().outsized_at() + kSettle;
     co_await os::sleep(host_.loop, busy ? 2ms : press_waits ? 20ms : 200ms);
     if (!readiness_.trusts_view()) continue;
+    view_trusted_ = host_.loop.now();
     // Marks that were saved while a zone was out of reach can now be spread over it.
     if (std::exchange(zones_, index_.goal().zones) < index_.goal().zones) {
       for (const auto& [id, mark] : index_.marks().all()) review(id);
@@ -120,6 +132,27 @@ bool Repairer::is_in_vain(const RepairOrder& order, const Mark& mark) const {
          order.bytes >= refusal->second.bytes / 2 && !order.target->has_room_for(order.bytes);
 }
 
+bool Repairer::is_over_budget(const RepairOrder& order, const Mark& mark) {
+  const auto is_needed_anyway = [&](const KnownHold& hold) {
+    return std::ranges::count(order.holds, hold.id) > 0 &&
+           (hold.hoped_for().machines() < index_.copies() ||
+            hold.spread().machines() >= index_.copies());
+  };
+  if (!index_.is_in_outage() || !is_copy(order.kind) ||
+      std::ranges::any_of(mark.holds, is_needed_anyway))
+    return false;
+  if (precautions_.ready_at() > host_.loop.now()) return true;
+  const double sharers = std::clamp<double>(index_.fleet().ring().size(), 1, kMostSharers);
+  precautions_.spend(host_.loop.now(),
+                     std::max<double>(order.bytes, kLeastPrecautionBytes) / sharers);
+  return false;
+}
+
+bool Repairer::is_dependable() const {
+  const os::Time since = host_.loop.now() - kTimeToBeDependable;
+  return started_ <= since && view_trusted_ > since && !dispatcher_.is_failing();
+}
+
 // The recorders take turns, each starting as many as it can.
 void Repairer::start_some() {
   size_t plans_left = kPlansInRound;
@@ -149,6 +182,10 @@ bool Repairer::start(const RecorderId& actor, const Turn& turn) {
     return true;
   }
   if (!dispatcher_.has_room(*order)) return false;
+  if (is_over_budget(*order, *index_.marks().find(mark))) {
+    review_at(mark, precautions_.ready_at() + host_.random.up_to(kPrecautionPause));
+    return true;
+  }
   running_.insert(mark);
   moves_.erase(mark);
   tasks_.spawn(follow(mark, order->kind, {order->target->id, turn.is_binned}, order->bytes,

@@ -20,6 +20,8 @@ class Repairer {
   HistoryRepairer& history() { return history_; }
   const HistoryRepairer& history() const { return history_; }
   protocol::GetStatus::Repair progress() const;
+  // Whether it has shown that it sees to marks that are short, so that recorders need not count.
+  bool is_dependable() const;
   // They need a copy, which every recorder that was tried has refused. Repair goes on trying.
   std::set<MarkId> marks_without_room() const;
 
@@ -51,6 +53,8 @@ class Repairer {
   std::optional<RepairOrder> plan(const MarkId& mark);
   // Its target has just refused a copy that was not much larger, and still reports no room.
   bool is_in_vain(const RepairOrder& order, const Mark& mark) const;
+  // Whether an order that only an outage calls for must wait.
+  bool is_over_budget(const RepairOrder& order, const Mark& mark);
   void start_some();
   // False if the mark must wait for a recorder, and keep its place.
   bool start(const RecorderId& actor, const Turn& turn);
@@ -74,6 +78,9 @@ class Repairer {
   std::map<Offer, Refusal> refusals_;  // The last of each, for lack of room.
   Moves moves_;                        // Each is tried once.
 
+  os::Allowance precautions_;  // In bytes for each recorder that is up.
+  const os::Time started_;
+  os::Time view_trusted_ = os::Time::min();
   uint64_t lot_factor_;  // Random and odd.
   size_t zones_ = 0;
   os::Time balanced_at_;

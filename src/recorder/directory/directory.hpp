@@ -63,6 +63,8 @@ class Directory {
   // The other recorders that they name for it.
   os::Task<std::vector<os::Address>> others_with(protocol::Subject subject);
 
+  const Roster& roster() const { return roster_; }
+  Overlay& overlay() { return overlay_; }
   Delegates& delegates() { return delegates_; }
   std::set<std::string> zones() const { return roster_.zones(); }
 

@@ -30,7 +30,8 @@ ALLOWED = {
         "ReadLedger": READERS, "GetStanding": READERS, "ledger.FindLedger": READERS,
         "ledger.Canvass": {"server"}, "ledger.Submit": {"server"}, "ledger.Pull": {"server"},
         "ledger.Watch": {"server"}, "Enlist": {"server"}, "ListWorkers": READERS,
-        "FindDelegates": {"server"},
+        "FindDelegates": {"server"}, "Relay": {"server"}, "ReportDirectly": {"server"},
+        "Attend": {"server"}, "CheckWorker": {"server"},
         "ledger.ConfirmMove": set(), "ledger.Rebuild": set()},  # Not without the cluster's key.
     "gateway": {
         "Place": ROLES, "LocateMark": READERS, "LocateSteps": READERS, "SearchMarks": READERS,
@@ -41,8 +42,9 @@ ALLOWED = {
         "GetVersion": READERS, "NoteSaved": READERS, "Find": READERS,
         "RevokeToken": {"operator"}, "Inventory": {"server"}, "Roster": {"server"},
         "Enlist": {"server"}, "ListForgotten": {"server"}, "ledger.NameWitnesses": {"server"},
+        "Bundle": {"server"}, "Attend": {"server"},
         "ListRules": READERS, "ChangeRule": {"engineer", "operator"}},
-    "worker": {"Query": READERS, "Probe": READERS, "StillWaiting": READERS},
+    "worker": {"Query": READERS, "Probe": READERS, "StillWaiting": READERS, "Verify": {"server"}},
 }
 
 

@@ -13,7 +13,9 @@ bool is_rooms_data(std::string_view call) {
 }
 
 // Whoever is sent these and is no gateway gathers them for others.
-bool is_report(std::string_view call) { return call == "Inventory"; }
+bool is_report(std::string_view call) {
+  return call == "Inventory" || call == "Relay" || call == "Bundle";
+}
 
 }  // namespace
 

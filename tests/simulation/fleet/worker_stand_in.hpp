@@ -1,35 +1,32 @@
 #pragma once
 
-#include <deque>
-
-#include "protocol/settings.hpp"
 #include "sim/universe.hpp"
-#include "worker/gossip.hpp"
+#include "worker/core/core.hpp"
 
 namespace tickrec::simulation::fleet {
 
-// Makes the calls of a worker that enlists and verifies marks. A play only takes time.
-class WorkerStandIn {
+// A real worker's calls, with plays that fetch their bytes and then only take time.
+class WorkerStandIn : worker::Player {
  public:
-  WorkerStandIn(sim::Universe& universe, sim::Process& process, protocol::Settings settings);
+  WorkerStandIn(sim::Universe& universe, sim::Process& process, protocol::Settings settings,
+                double spare_cores = 0.4);
+
+  unsigned verified() const { return verified_; }
 
  private:
-  protocol::WorkerLoad load() const;
-  os::Task<> stay_enlisted(os::Address gateway);
-  os::Task<> verify_waiting_marks();
-  os::Task<> verify(MarkId mark);
+  os::Task<protocol::Query::Reply> play(const protocol::Query& query,
+                                        schedule::Play& play) override;
+  os::Task<protocol::Verify::Reply> verify(const protocol::Verify& order) override;
+  double spare_cores() const override { return spare_cores_; }
+  os::Signal::Wait spend(os::Duration work);
 
   sim::Universe& universe_;
   os::Host& host_;
   const protocol::Settings settings_;
+  const double spare_cores_;
+  unsigned verified_ = 0;
   protocol::Gateways gateways_;
-  std::deque<MarkId> marks_;
-  std::deque<MarkId> dropped_;
-  os::Signal offered_;
-  os::Signal hungry_;
-  protocol::Server server_;
-  worker::Gossip gossip_;
-  os::Scope tasks_;
+  worker::Core core_;
 };
 
 }  // namespace tickrec::simulation::fleet

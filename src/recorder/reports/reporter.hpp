@@ -4,6 +4,7 @@
 
 #include "os/scope.hpp"
 #include "protocol/inventory.pb.h"
+#include "recorder/reports/courier.hpp"
 #include "recorder/store/store.hpp"
 
 namespace tickrec::recorder {
@@ -15,15 +16,20 @@ class Reporter {
    public:
     virtual ~Owner() = default;
     // An inventory with its recorder, boot and usage.
-    virtual protocol::Inventory blank_inventory() = 0;
+    virtual protocol::Inventory blank_inventory(const os::Address& gateway) = 0;
     // By now the reply's tombstones are stored. False ends the reporter.
     virtual bool heard(const os::Address& gateway, const protocol::Inventory::Reply& reply) = 0;
     virtual void not_heard(const os::Address& gateway) = 0;
   };
 
-  Reporter(os::Host& host, Store& store, Owner& owner, os::Address gateway);
+  Reporter(os::Host& host, Store& store, Courier& courier, Owner& owner, os::Address gateway);
   Reporter(const Reporter&) = delete;
   ~Reporter();
+
+  // The owner has news. If it is not `pressing`, a large fleet sends it with the next heartbeat.
+  void note_news(bool pressing);
+  // The gateway has missed this recorder.
+  void report_now();
 
  private:
   os::Task<> run();
@@ -36,10 +42,12 @@ class Reporter {
   os::Task<> add_sessions(protocol::Inventory& inventory);
   bool has_urgent_news() const;
   bool is_backlog_stale() const;
-  os::Task<std::optional<protocol::Inventory::Reply>> deliver(const protocol::Inventory& inventory);
+  os::Task<std::optional<protocol::Inventory::Reply>> deliver(const protocol::Inventory& inventory,
+                                                              bool urgent);
 
   os::Host& host_;
   Store& store_;
+  Courier& courier_;
   Owner& owner_;
   os::Address gateway_;
   Backlog backlog_;

@@ -1,4 +1,4 @@
-#include "recorder/reporters.hpp"
+#include "recorder/reports/reporters.hpp"
 
 #include <algorithm>
 
@@ -18,21 +18,46 @@ std::string identity_of(const os::Address& called, const protocol::Inventory::Re
 Reporters::Reporters(os::Host& host, Store& store, Blank blank, OnReply on_reply)
     : host_(host), store_(store), blank_(std::move(blank)), on_reply_(std::move(on_reply)) {}
 
-void Reporters::add(const os::Address& gateway) {
-  if (known_.configure(gateway)) start(gateway);
+void Reporters::start(Delegates& delegates, const os::Address& self,
+                      const std::vector<os::Address>& gateways) {
+  courier_.emplace(host_, delegates, self);
+  for (const os::Address& gateway : gateways) {
+    if (known_.configure(gateway)) add(gateway);
+  }
 }
 
-void Reporters::start(const os::Address& gateway) {
+void Reporters::note_news(bool pressing) {
+  for (auto& [gateway, reporter] : reporters_) reporter.note_news(pressing);
+}
+
+void Reporters::hurry() {
+  store_.changes.hurry();
+  if (courier_) courier_->hurry();
+}
+
+// A gateway that has yet to answer is not known by its boot, and may be any that is failing.
+void Reporters::report_directly(uint64_t gateway_boot) {
+  for (auto& [gateway, reporter] : reporters_) {
+    const auto lead = leads_to_.find(gateway);
+    if (lead != leads_to_.end() && lead->second != std::to_string(gateway_boot)) continue;
+    courier_->go_directly(gateway);
+    reporter.report_now();
+  }
+}
+
+void Reporters::add(const os::Address& gateway) {
   gateways_.push_back(gateway);
   report_to(gateway);
 }
 
 void Reporters::report_to(const os::Address& gateway) {
-  reporters_.try_emplace(gateway, host_, store_, static_cast<Reporter::Owner&>(*this), gateway);
+  reporters_.try_emplace(gateway, host_, store_, *courier_, static_cast<Reporter::Owner&>(*this),
+                         gateway);
 }
 
 void Reporters::forget(const os::Address& gateway) {
   reporters_.erase(gateway);
+  courier_->forget(gateway);
   failing_.erase(gateway);
   std::erase(gateways_, gateway);
   set_aside_.erase(gateway);
@@ -53,7 +78,7 @@ bool Reporters::heard(const os::Address& gateway, const protocol::Inventory::Rep
   }
   leads_to_[gateway] = identity;
   store_.neighbours.offer(reply.neighbours());
-  on_reply_(reply);
+  on_reply_(gateway, reply);
   const auto change = known_.hear(gateway, reply.gateways(), host_.loop.now());
   for (const os::Address& other : change.gone) forget(other);
   for (const os::Address& other : change.added) {
@@ -63,7 +88,7 @@ bool Reporters::heard(const os::Address& gateway, const protocol::Inventory::Rep
       set_aside_[other] = gateway;
       failing_.insert(other);
     } else {
-      start(other);
+      add(other);
     }
   }
   return true;

@@ -1,8 +1,8 @@
-#include "recorder/reporter.hpp"
+#include "recorder/reports/reporter.hpp"
 
 #include "base/log.hpp"
 #include "protocol/heartbeat.hpp"
-#include "protocol/rpc.hpp"
+#include "protocol/retry.hpp"
 #include "recorder/store/listing.hpp"
 
 namespace tickrec::recorder {
@@ -12,8 +12,6 @@ using namespace std::chrono_literals;
 using protocol::Inventory;
 using protocol::kHeartbeat;
 
-// A gateway that is only slow is waited for: to send again would make it slower.
-constexpr os::Duration kTimeout = 2min;
 constexpr os::Duration kFirstRetry = 250ms;
 constexpr os::Duration kLate = 2s;
 constexpr uint64_t kQuietFailures = 10;  // At a gateway that has never answered.
@@ -27,9 +25,11 @@ constexpr size_t kMostStaleEntries = 10'000;
 
 }  // namespace
 
-Reporter::Reporter(os::Host& host, Store& store, Owner& owner, os::Address gateway)
+Reporter::Reporter(os::Host& host, Store& store, Courier& courier, Owner& owner,
+                   os::Address gateway)
     : host_(host),
       store_(store),
+      courier_(courier),
       owner_(owner),
       gateway_(std::move(gateway)),
       backlog_(host.loop),
@@ -42,12 +42,24 @@ Reporter::Reporter(os::Host& host, Store& store, Owner& owner, os::Address gatew
 
 Reporter::~Reporter() { store_.changes.remove(backlog_); }
 
+void Reporter::note_news(bool pressing) {
+  backlog_.pressing = backlog_.pressing || pressing || period_ == kHeartbeat;
+  backlog_.grew.notify();
+}
+
+void Reporter::report_now() {
+  backlog_.wanted_now = true;
+  backlog_.grew.notify();
+}
+
 os::Task<> Reporter::run() {
   start_over();
   for (bool is_repeat = false;;) {
+    const bool is_awaited = backlog_.wanted_now || !whole_;
     const Inventory inventory = co_await next_inventory();
     const os::Time sent = host_.loop.now();
-    const std::optional<Inventory::Reply> reply = co_await deliver(inventory);
+    const std::optional<Inventory::Reply> reply =
+        co_await deliver(inventory, is_awaited || inventory.more());
     if (!reply || reply->start_over()) {
       if (inventory.first()) co_await os::sleep(host_.loop, kFirstRetry);
       start_over();
@@ -93,11 +105,12 @@ void Reporter::start_over() {
 
 os::Task<Inventory> Reporter::next_inventory() {
   if (host_.loop.now() >= heartbeat_) {
-    heartbeat_ = host_.loop.now() + period_;
+    heartbeat_ = courier_.is_direct(gateway_) ? host_.loop.now() + period_
+                                              : courier_.next_departure(period_);
     backlog_.sessions_due = true;
   }
   backlog_.wanted_now = false;
-  Inventory inventory = owner_.blank_inventory();
+  Inventory inventory = owner_.blank_inventory(gateway_);
   inventory.set_sequence(++sequence_);
   inventory.set_heartbeat_ms(std::max(period_, heartbeat_ - host_.loop.now()) / 1ms);
   inventory.set_first(std::exchange(first_, false));
@@ -208,12 +221,13 @@ bool Reporter::is_backlog_stale() const {
 
 // Attempts slow down to the heartbeat, so a gateway that is down gets no more than one that is up.
 // Only then may the backlog be given up: one that answers would take a new listing for silence.
-os::Task<std::optional<Inventory::Reply>> Reporter::deliver(const Inventory& inventory) {
+os::Task<std::optional<Inventory::Reply>> Reporter::deliver(const Inventory& inventory,
+                                                            bool urgent) {
   protocol::Backoff backoff(kFirstRetry, period_);
   bool has_warned = false;
   for (uint64_t failures = 0; failures == 0 || !is_backlog_stale(); ++failures) {
-    auto reply = co_await os::attempt(
-        protocol::call(host_, gateway_, inventory, kTimeout, os::Lane::kUpkeep));
+    auto reply =
+        co_await os::attempt(courier_.deliver(gateway_, inventory, urgent && failures == 0));
     if (reply) co_return std::move(*reply);
     const bool may_be_starting =
         !whole_ && reply.error().cause() == Cause::kUnavailable && failures < kQuietFailures;
@@ -221,7 +235,12 @@ os::Task<std::optional<Inventory::Reply>> Reporter::deliver(const Inventory& inv
       log::warning("a gateway does not answer", "gateway", gateway_, "why", reply.error().what());
     }
     owner_.not_heard(gateway_);
-    co_await backoff.wait(host_);
+    const os::Time again = courier_.is_direct(gateway_)
+                               ? host_.loop.now() + backoff.next(host_.random)
+                               : courier_.next_departure(period_);
+    const bool was_direct = courier_.is_direct(gateway_);
+    while (host_.loop.now() < again && (was_direct || !courier_.is_direct(gateway_)))
+      co_await backlog_.grew.wait_until(again);
   }
   co_return std::nullopt;
 }
