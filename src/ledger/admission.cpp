@@ -25,6 +25,12 @@ os::Task<AdmitServer::Reply> admit_server(os::Host& host, os::Address address, o
 
 }  // namespace
 
+os::Duration last_call_of_set_up(size_t recorders) {
+  constexpr os::Duration kForEach = std::chrono::milliseconds(30);
+  return std::clamp<os::Duration>(kForEach * recorders, std::chrono::seconds(2),
+                                  std::chrono::minutes(2));
+}
+
 std::string why_not_admitted(const os::Address& address) {
   return fmt::format(
       "it is new to a cluster that is in use; unless it is a drill's, run 'tickrec admit {}'",

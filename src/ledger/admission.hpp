@@ -18,6 +18,10 @@ bool is_stranger(const Keepers& keepers, const Report& report) {
          report.admitted_to() != keepers.lineage().origin();
 }
 
+// How long after the first mark the set-up of so many recorders goes on. It is for those that were
+// started before that mark, and have yet to report or join. A large fleet does so at a pace.
+os::Duration last_call_of_set_up(size_t recorders);
+
 std::string why_not_admitted(const os::Address& address);
 // Makes it say that the recorder's copies do not count, and why.
 void note_awaited_admission(protocol::Usage& usage, const os::Address& address);

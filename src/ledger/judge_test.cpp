@@ -371,6 +371,24 @@ TEST_F(ForgottenPurge, IsNotHeldAgainstAMarkThatWasMadeSince) {
   EXPECT_FALSE(is_binned());
 }
 
+TEST_F(Judge, TakesEachJoinOfABatchAsItWouldAlone) {
+  for (const char name : {'a', 'b'}) make(joining(recorder(name)));
+  Change end;
+  end.mutable_admit()->set_ends_set_up(true);
+  end.mutable_admit()->add_addresses("f:1");
+  make(end);
+  Change batch;
+  for (const auto& info : {recorder('a', "f:1"), recorder('c', "b:1"), recorder('d', "b:1"),
+                           recorder('e'), recorder('f')})
+    *batch.mutable_joins()->add_joins()->mutable_recorder() = info;
+  EXPECT_EQ(refusal_of(batch), Answer::NONE);
+  EXPECT_EQ(member('a').recorder().address(), "a:1");
+  for (const char displaced : {'b', 'c'}) EXPECT_TRUE(member(displaced).absent());
+  for (const char name : {'a', 'd', 'f'})
+    EXPECT_TRUE(member(name).joined() && !member(name).absent());
+  EXPECT_FALSE(member('e').joined());
+}
+
 TEST_F(Judge, InUseLetsAnEmptyRecorderJoinOnlyAtAMembersAddressOrOnAnOperatorsWord) {
   make(joining(recorder('a')));
   Change end;

@@ -7,15 +7,17 @@ namespace {
 
 using Standing = Candidate::Standing;
 
-// A letter for each candidate: "K" is seated, "n" new, and "s" seated but silent. It gives the
-// letters of those that are chosen.
+// A letter for each candidate: "K" is seated, "n" new, and "s" seated but silent. "D" and "d" are
+// seated and new, and have other duties. It gives the letters of those that are chosen.
 std::string chosen_of(std::string_view standings, std::string_view zones = "") {
   std::vector<Candidate> candidates(standings.size());
   for (size_t i = 0; i < standings.size(); ++i) {
     candidates[i].recorder.set_id(std::string(1, static_cast<char>(i)));
     candidates[i].recorder.set_machine(std::to_string(i));
     if (!zones.empty()) candidates[i].recorder.set_zone(std::string(1, zones[i]));
-    candidates[i].standing = static_cast<Standing>(std::string_view("Kns").find(standings[i]));
+    const size_t kind = std::string_view("KnsDd").find(standings[i]);
+    candidates[i].standing = static_cast<Standing>(kind % 3);
+    candidates[i].has_other_duties = kind >= 3;
   }
   std::string letters;
   for (const protocol::RecorderInfo& seat : choose_keepers(candidates))
@@ -53,6 +55,12 @@ TEST(ChoosingKeepers, ASilentOneStaysOnlyToMakeUpFive) {
   EXPECT_EQ(chosen_of("sKKKKn"), "KKKKn");
   EXPECT_EQ(chosen_of("sKKKK"), "sKKKK");
   EXPECT_EQ(chosen_of("ssKKKKK"), "KKKKK");
+}
+
+TEST(ChoosingKeepers, ThoseWithOtherDutiesMakeWayOnlyIfThereIsAmpleChoice) {
+  EXPECT_EQ(chosen_of("dDDKKKKKKKnnnnnn"), "KKKKKKKnn");
+  EXPECT_EQ(chosen_of("DDKKKKKKKnn"), "DDKKKKKKK");
+  EXPECT_EQ(chosen_of("dKKKKKKKKKnnnn", "baaaaaaaaaaaaa"), "dKKKKKKKK");
 }
 
 TEST(ChoosingKeepers, ANewZoneGetsItsPartOfTheSeats) {

@@ -1,5 +1,7 @@
 #include "sim/universe.hpp"
 
+#include "sim/timings.hpp"
+
 namespace tickrec::sim {
 namespace {
 
@@ -52,7 +54,9 @@ Process::Process(Universe& universe, const std::string& machine, protocol::Role 
                             std::bind_front(&Process::spend, this))),
       disk_(make_disk(universe.storage(machine), *this, random_)),
       host_{*this, random_, *network_, *disk_},
-      gatekeeper_(*this, trust, authority().certificate) {}
+      gatekeeper_(*this, trust, authority().certificate) {
+  if (universe.timings_factor != 1) vary(host_.timings, universe.timings_factor, random_);
+}
 
 void Process::resume() {
   paused_ = false;

@@ -35,6 +35,8 @@ class Universe {
 
   Scheduler scheduler;
   Wires wires;
+  // Each new process draws its timings from up to so many times the usual ones, or as many less.
+  double timings_factor = 1;
 
  private:
   std::map<std::string, Storage> disks_;

@@ -31,9 +31,14 @@ int main(int argc, char** argv) {
       "--bins", [&] { scenario = simulation::run_full_bins; }, "Released marks fill every disk");
   app.add_flag_callback(
       "--young", [&] { scenario = simulation::run_young_rooms; }, "Short rooms send recipes");
+  app.add_flag_callback(
+      "--timers", [&] { scenario = simulation::run_varied_timers; }, "Each process has its own");
   simulation::fleet::Plan plan;
   CLI::Option* const fleet = app.add_option(
       "--fleet", plan.machines, "A census of so many small machines, on which packets are dear");
+  app.add_option("--from", plan.first_phase, "The fleet's first phase after its start")
+      ->transform(CLI::CheckedTransformer(simulation::fleet::phases_by_name()))
+      ->needs(fleet);
   app.add_option("--until", plan.last_phase, "The fleet's last phase")
       ->transform(CLI::CheckedTransformer(simulation::fleet::phases_by_name()))
       ->needs(fleet);

@@ -26,12 +26,18 @@ struct Pace {
   bool changes = false;
   bool full_bins = false;  // No other mark is then released, since it might keep one copy only.
   bool young_rooms = false;
+  double timings_factor = 1;  // As in Universe.
 };
+
+sim::Universe& varied(sim::Universe& universe, const Pace& pace) {
+  universe.timings_factor = pace.timings_factor;
+  return universe;
+}
 
 class Scenario {
  public:
   Scenario(uint64_t seed, const std::function<Shape(sim::SeededRandom&)>& shape, Pace pace)
-      : universe_(seed), pace_(pace), studio_(universe_, shape(random_)) {}
+      : universe_(seed), pace_(pace), studio_(varied(universe_, pace), shape(random_)) {}
 
   Verdict run() {
     universe_.run_for(3s);
@@ -394,6 +400,19 @@ Verdict run_young_rooms(uint64_t seed) {
     return drawn;
   };
   return Scenario(seed, shape, {.rounds = 2, .between_events = 600ms, .young_rooms = true}).run();
+}
+
+Verdict run_varied_timers(uint64_t seed) {
+  const auto shape = [seed](sim::SeededRandom& random) {
+    Shape drawn = small_shape(random);
+    drawn.recorder_machines = 3 + static_cast<unsigned>(random.below(10));
+    drawn.ledger.tick = 100ms + random.up_to(10s);
+    drawn.ledger.keeper_patience = 1s + random.up_to(20s);
+    if (seed % 2 == 1) drawn.small_fleet = 0;
+    return drawn;
+  };
+  const Pace pace{.rounds = 2, .between_events = 300ms, .changes = true, .timings_factor = 8};
+  return Scenario(seed, shape, pace).run();
 }
 
 Verdict run_large_studio(uint64_t seed) {

@@ -24,6 +24,9 @@ Verdict run_full_bins(uint64_t seed);
 // Most rooms end within seconds, and most machines have a worker, which may die, freeze or lie.
 Verdict run_young_rooms(uint64_t seed);
 
+// As run_changes(), but each process has timers of its own, far from the usual ones (rule 41).
+Verdict run_varied_timers(uint64_t seed);
+
 // One round with 1,000 recorders.
 Verdict run_large_studio(uint64_t seed);
 

@@ -97,6 +97,13 @@ TEST_F(Simulation, RoomsThatSendRecipesKeepEveryRule) {
   }
 }
 
+TEST_F(Simulation, NoRuleDependsOnATimer) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    EXPECT_THAT(run_varied_timers(seed).violations, IsEmpty())
+        << "see: tickrec-simulate --timers --trace " << seed;
+  }
+}
+
 TEST_F(Simulation, ASeedRepeatsExactly) {
   const uint64_t fingerprint = run_small_studio(7).fingerprint;
   EXPECT_EQ(fingerprint, run_small_studio(7).fingerprint);

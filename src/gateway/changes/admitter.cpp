@@ -13,8 +13,6 @@ namespace tickrec::gateway {
 namespace {
 
 constexpr os::Duration kPeriodInSetUp = 100ms;
-// For servers that were started before the first mark, and have yet to report.
-constexpr os::Duration kTimeToReport = 2 * kHeartbeat;
 constexpr int kMostNamed = 5;
 
 }  // namespace
@@ -35,7 +33,7 @@ os::Task<> Admitter::keep_setting_up() {
   for (;;) {
     co_await os::sleep(host_.loop, is_in_use() ? os::Duration(kHeartbeat) : kPeriodInSetUp);
     if (readiness_.caught_up() && !index_.marks().all().empty())
-      set_up_ends_ = std::min(set_up_ends_, host_.loop.now() + kTimeToReport);
+      first_mark_seen_ = std::min(first_mark_seen_, host_.loop.now());
     if (is_in_use() || !proposer_.feed().is_in_touch()) continue;
     ledger::Change change;
     const ledger::Admit& admit = *change.mutable_admit() = set_up_so_far();
@@ -48,12 +46,13 @@ os::Task<> Admitter::keep_setting_up() {
 
 ledger::Admit Admitter::set_up_so_far() const {
   std::vector<os::Address> servers = gateways_();
-  const bool is_over = host_.loop.now() >= set_up_ends_;
-  if (is_over) {
-    servers.insert(servers.end(), configured_.begin(), configured_.end());
-    for (const auto& [id, recorder] : index_.fleet().all()) {
-      if (!recorder.fenced) servers.push_back(recorder.info.address());
-    }
+  const size_t recorders = std::max<size_t>(index_.fleet().size(), index_.members().size());
+  const bool is_over =
+      host_.loop.now() - ledger::last_call_of_set_up(recorders) >= first_mark_seen_;
+  if (is_over) servers.insert(servers.end(), configured_.begin(), configured_.end());
+  // Those that report are admitted at once, in case they and this gateway stop before they join.
+  for (const auto& [id, recorder] : index_.fleet().all()) {
+    if (!recorder.fenced && (is_over || recorder.up())) servers.push_back(recorder.info.address());
   }
   std::erase(servers, "");
   // The last change names the admitted too, since it may reach a ledger that has just been founded.

@@ -45,7 +45,7 @@ class Admitter {
   Proposer& proposer_;
   Gateways gateways_;
   const std::vector<os::Address> configured_;
-  os::Time set_up_ends_ = os::kNever;
+  os::Time first_mark_seen_ = os::kNever;
   bool has_heard_member_ = false;
   os::Scope tasks_;
 };

@@ -154,12 +154,16 @@ os::Task<> Leader::stand() {
 }
 
 os::Task<> Leader::keep_pace() {
-  const os::Time now = host_.loop.now();
-  if (queue_.size() > 1 && meetings_.ready_at() > now) crowded_until_ = now + kCrowdMemory;
-  if (queue_.size() > 1 && meetings_.ready_at() <= now) meetings_.spend(now, 1);
-  if (now >= crowded_until_) co_return;
   const int calls = replica_.head().keepers().seats_size() - 1;
-  co_await os::sleep_until(host_.loop, last_led_ + calls * kTimeForCall);
+  if (host_.loop.now() < crowded_until_)
+    co_await os::sleep_until(host_.loop, last_led_ + calls * kTimeForCall);
+  if (queue_.size() <= 1) co_return;
+  const os::Time now = host_.loop.now();
+  if (meetings_.ready_at() > now) {
+    crowded_until_ = now + kCrowdMemory;
+  } else {
+    meetings_.spend(now, 1);
+  }
 }
 
 os::Task<bool> Leader::settle(const Batch& batch, Recruiter& recruiter) {

@@ -24,6 +24,7 @@ constexpr os::Duration kTimeAlone = 1s;
 constexpr os::Duration kTimeForWitness = 3s;
 // More handshakes at once would overflow a small machine's queue.
 constexpr size_t kMostAskedAtOnce = 24;
+constexpr size_t kSuccessorsTold = 4;
 
 }  // namespace
 
@@ -84,7 +85,23 @@ os::Task<> Founder::consider_founding(std::vector<os::Address> founders) {
     co_return;
   co_await keeper_.found();
   wanted_since_ = host_.loop.now();
-  co_await tell_all();
+  co_await tell_a_few(std::move(founders));
+}
+
+// They all join and watch it while it is alone, so it tells those whose turns come next, and enough
+// others to choose keepers from.
+os::Task<> Founder::tell_a_few(std::vector<os::Address> founders) {
+  std::ranges::sort(founders, {}, key_of);
+  std::vector<os::Address> others = others_.recorders();
+  std::ranges::stable_partition(
+      others, [&](const os::Address& other) { return std::ranges::count(founders, other) == 0; });
+  founders.resize(std::min(founders.size(), kSuccessorsTold));
+  others.resize(std::min(others.size(), kMostAskedAtOnce - founders.size()));
+  std::set<os::Address> told(founders.begin(), founders.end());
+  told.insert(others.begin(), others.end());
+  Poll ignored;
+  const std::set<os::Address> no_witnesses;
+  co_await ask(std::move(told), no_witnesses, ignored);
 }
 
 os::Task<Founder::Witnesses> Founder::find_witnesses() {

@@ -27,7 +27,7 @@ class Founder {
   Founder(os::Host& host, const protocol::RecorderInfo& self, unsigned copies,
           const Standing& standing, ledger::Client& client, ledger::Keeper& keeper, Others others);
 
-  // Of a ledger that has just been founded or rebuilt here.
+  // Of a ledger that has just been rebuilt here.
   os::Task<> tell_all();
 
  private:
@@ -47,6 +47,7 @@ class Founder {
 
   os::Task<> run();
   os::Task<> consider_founding(std::vector<os::Address> founders);
+  os::Task<> tell_a_few(std::vector<os::Address> founders);
   os::Task<Witnesses> find_witnesses();
   os::Task<Poll> ask_all(std::set<os::Address> witnesses);
   os::Task<> ask(std::set<os::Address> recorders, const std::set<os::Address>& witnesses,

@@ -271,18 +271,31 @@ TEST_F(Keepers, TwoLedgersThatWereFoundedApartBecomeOneWithTheRowsOfBoth) {
   expect_all_rows();
 }
 
-TEST_F(Keepers, AFounderThatDiesAtOnceIsSucceeded) {
-  for (int i = 0; i < 5; ++i) add_stopped().start();
-  os::Address founder;
+class AFounderThatDiesAtOnce : public ::testing::TestWithParam<int>, public Cluster {
+ public:
+  AFounderThatDiesAtOnce() : Cluster(GetParam()) {}
+};
+
+TEST_P(AFounderThatDiesAtOnce, IsSucceeded) {
+  for (int i = 0; i < 5; ++i) {
+    Machine& machine = add_stopped();
+    universe.wires.isolate(machine.options.machine);  // Or it may be founded before all are up.
+    machine.start();
+  }
+  universe.wires.heal();
+  ledger::Keepers founded;
   universe.wires.on_reply = [&](const sim::Wires::Request& call, const Bytes&) {
     const auto told = protocol::request_in<ledger::FindLedger>(call.payload);
-    if (told && told->known().has_keepers()) founder = told->known().keepers().seats(0).address();
+    if (told && told->known().has_keepers()) founded = told->known().keepers();
   };
-  ASSERT_TRUE(universe.run_until([&] { return !founder.empty(); }, 1min));
+  ASSERT_TRUE(universe.run_until([&] { return founded.has_lineage(); }, 1min));
   universe.wires.on_reply = nullptr;
-  at(founder).crash();
+  ASSERT_FALSE(founded.established());
+  at(founded.seats(0).address()).crash();
   EXPECT_TRUE(has_keepers(3));
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, AFounderThatDiesAtOnce, ::testing::Range(1, 21));
 
 TEST_F(Keepers, EmptiedOnesFoundNoLedgerWhileASeedIsSilent) {
   start(5);

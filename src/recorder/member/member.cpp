@@ -1,6 +1,7 @@
 #include "recorder/member/member.hpp"
 
 #include "base/log.hpp"
+#include "ledger/admission.hpp"
 #include "ledger/change_form.hpp"
 #include "ledger/reads.hpp"
 #include "ledger/recovery.hpp"
@@ -99,15 +100,18 @@ void Member::start() {
 // Rule 30: the first mark ends the set-up. A gateway sees to that sooner, if there is one.
 os::Task<> Member::end_set_up() {
   constexpr os::Duration kPeriod = std::chrono::milliseconds(250);
-  constexpr os::Duration kTimeToReport = std::chrono::seconds(2);
   constexpr os::Duration kGatewaysTurn = std::chrono::seconds(8);
   while (store_.holds.size() == 0) co_await os::sleep(host_.loop, kPeriod);
   for (;;) {
     has_heard_gateway_ = false;
-    co_await os::sleep(host_.loop, kTimeToReport);
+    const bool had_ledger = client_.keepers().established();
+    const size_t recorders = others_.fleet_size();
+    co_await os::sleep(host_.loop, ledger::last_call_of_set_up(recorders));
     if (has_heard_gateway_) co_await os::sleep(host_.loop, kGatewaysTurn);
     if (client_.keepers().in_use()) co_return;
     if (standing_.is_fenced() || !client_.keepers().established()) continue;
+    // It can name only those on its roster, so the rest must have had their time to join.
+    if (!knows_only_a_few() && (!had_ledger || others_.fleet_size() > 2 * recorders)) continue;
     std::set<os::Address> servers;
     for (const auto& some : {with_seeds(others_.all()), others_.gateways()})
       servers.insert(some.begin(), some.end());

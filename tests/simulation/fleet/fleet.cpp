@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 constexpr unsigned kSeeds = 32;
 constexpr unsigned kGateways = 3;
 constexpr os::Duration kStartTime = 1s;
+// The budgets must hold with timers that are only roughly right.
+constexpr double kTimingsFactor = 1.25;
 // A one-core virtual machine passes 5,000 packets a second, or 2,500 beside four rooms. Their data
 // takes 500 of those, and few of them are simulated.
 constexpr os::Duration kPerPacketWithoutRooms = 1'000'000us / 5'000;
@@ -22,6 +24,7 @@ Fleet::Fleet(sim::Universe& in, unsigned machine_count, os::Duration head_start)
     : universe(in), packets(universe.wires.count_packets()) {
   if (machine_count < 2 * kGateways)
     fail(Cause::kInvalid, "a fleet needs {} machines", 2 * kGateways);
+  universe.timings_factor = kTimingsFactor;
   // The ring is in the order of the addresses' hashes, so each seed gives another.
   const uint64_t site = universe.random().below(1000);
   for (unsigned number = 0; number < machine_count; ++number) {

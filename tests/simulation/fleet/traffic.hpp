@@ -14,6 +14,9 @@ class Times {
   void end(size_t request, os::Duration time) {
     seconds_[request] = std::chrono::duration<double>(time).count();
   }
+  void add(const Times& others) {
+    seconds_.insert(seconds_.end(), others.seconds_.begin(), others.seconds_.end());
+  }
   size_t size() const { return seconds_.size(); }
   size_t failed() const { return std::ranges::count(seconds_, INFINITY); }
   // In seconds. 0 if there were none.

@@ -31,6 +31,7 @@ constexpr unsigned kPressesPerSecond = 10;
 constexpr unsigned kBurstPresses = 500;
 constexpr os::Duration kRoomsOpen = 10s;
 constexpr os::Duration kStartTime = 40s;
+constexpr os::Duration kLongestJoining = 2min;
 
 double seconds_in(os::Duration time) { return std::chrono::duration<double>(time).count(); }
 
@@ -40,15 +41,18 @@ class Trial {
       : plan_(plan), out_(out), universe_(seed) {}
 
   Verdict run() {
-    constexpr std::array kPhases{&Trial::start, &Trial::rest, &Trial::verify_backlog, &Trial::burst,
-                                 &Trial::strike};
-    for (size_t phase = 0; phase <= static_cast<size_t>(plan_.last_phase); ++phase)
+    static constexpr std::array kPhases{&Trial::start, &Trial::rest, &Trial::verify_backlog,
+                                        &Trial::burst, &Trial::strike};
+    start();
+    for (auto phase = static_cast<size_t>(std::max(plan_.first_phase, Phase::kRest));
+         phase <= static_cast<size_t>(plan_.last_phase); ++phase)
       (this->*kPhases.at(phase))();
     universe_.run_for(plan_.last_phase > Phase::kRest ? kTimeToList : 0s);
-    for (const auto& [name, seen] : seen_) judge(name, seen);
+    judge_requests();
     at_most("rooms' moves from healthy recorders", traffic_.needless_moves(),
             kPartOfRoomsMoved * plan_.rooms);
-    if (plan_.last_phase > Phase::kRest) check_lists();
+    check_lists();
+    if (plan_.last_phase == Phase::kFaults) check_copies();
     for (const std::string& failure : fleet_.failures())
       verdict_.violations.push_back("a server stopped: " + failure);
     return verdict_;
@@ -61,7 +65,11 @@ class Trial {
     tasks_.spawn(watch_ledger(all_started));
     universe_.run_for(all_started + kRoomsOpen - universe_.now());
     traffic_.open_rooms(plan_.rooms);
-    universe_.run_for(kStartTime - kRoomsOpen);
+    universe_.run_for(1s);
+    press_for(10s, "first");
+    universe_.run_for(all_started + kStartTime - universe_.now());
+    universe_.run_until([this] { return founded_s_ == INFINITY || joined_s_ < INFINITY; },
+                        kLongestJoining);
     tasks_.cancel();
     print("start", census);
     at_most("seconds until the ledger takes changes", founded_s_, kFoundingSeconds);
@@ -105,7 +113,7 @@ class Trial {
     const Census census(fleet_);
     if (const Traffic::Saved* saved = traffic_.newest_saved()) {
       for (const os::Address& holder : saved->holders | std::views::take(2))
-        fleet_.destroy(fleet_.machine_at(holder));
+        fleet_.destroy(fleet_.machine_at(*destroyed_.insert(holder).first));
     }
     const std::vector<Machine*> cut_off = strike_some(plan_.machines / 20, &Fleet::cut_off);
     press_for(40s, "partition");
@@ -144,9 +152,9 @@ class Trial {
     joined_s_ = seconds_in(universe_.now() - start);
   }
 
-  std::optional<protocol::SearchMarks::Reply> search(const os::Address& gateway,
-                                                     const protocol::SearchMarks& request) {
-    auto reply = auditor_.run(os::attempt(protocol::call(auditor_.host(), gateway, request, 10s)));
+  template <typename Request>
+  std::optional<typename Request::Reply> ask(const os::Address& server, const Request& request) {
+    auto reply = auditor_.run(os::attempt(protocol::call(auditor_.host(), server, request, 10s)));
     return reply ? std::optional(std::move(*reply)) : std::nullopt;
   }
 
@@ -155,7 +163,7 @@ class Trial {
     protocol::SearchMarks request;
     request.set_limit(1);
     (*request.mutable_filter()->mutable_facts())["proof"] = "verified";
-    const auto reply = search(fleet_.settings().gateways.front(), request);
+    const auto reply = ask(fleet_.settings().gateways.front(), request);
     return reply ? reply->total() : 0;
   }
 
@@ -169,7 +177,7 @@ class Trial {
       std::set<MarkId> unlisted = due;
       protocol::SearchMarks request;
       request.set_limit(5'000);
-      while (const auto page = search(gateway, request)) {
+      while (const auto page = ask(gateway, request)) {
         for (const protocol::MarkSummary& mark : page->marks())
           unlisted.erase(MarkId(mark.mark().id()));
         if (page->next().empty()) break;
@@ -181,19 +189,50 @@ class Trial {
     at_most("saved marks that a gateway does not list", most_unlisted, 0);
   }
 
-  void judge(const std::string& period, const Seen& seen) {
-    for (const auto& [name, times] : {std::pair{"acknowledgements", &seen.acknowledgements},
-                                      {"look-ups", &seen.look_ups},
-                                      {"re-runs", &seen.reruns},
-                                      {"searches", &seen.searches}}) {
-      fmt::print(out_, "{}: {} {}, {} failed; median {:.3f} s, 90% {:.3f}, 99% {:.3f}\n", period,
-                 times->size(), name, times->failed(), times->quantile(0.5), times->quantile(0.9),
-                 times->quantile(0.99));
+  // A minute after two recorders were destroyed. It takes the word only of holders themselves.
+  void check_copies() {
+    const auto is_destroyed = [this](const os::Address& at) { return destroyed_.contains(at); };
+    size_t short_of_copies = 0;
+    for (const auto& [mark, saved] : traffic_.saved()) {
+      if (std::ranges::none_of(saved.holders, is_destroyed)) continue;
+      ++verdict_.reached["a copy was destroyed"];
+      short_of_copies += count_copies(mark) < kCopies ? 1 : 0;
     }
-    at_most(period + ": acknowledgement p99.9", seen.acknowledgements.quantile(0.999),
-            kAnswerSeconds);
-    at_most(period + ": look-up p99", seen.look_ups.quantile(0.99), kLookUpSeconds);
-    at_most(period + ": search p99", seen.searches.quantile(0.99), kSearchSeconds);
+    at_most("marks that are short of copies after a minute", short_of_copies, 0);
+  }
+
+  size_t count_copies(const MarkId& mark) {
+    protocol::DescribeMark question;
+    question.set_mark(mark.hex());
+    auto described = ask(fleet_.settings().gateways.front(), question);
+    if (!described) return 0;
+    protocol::ListHolds holds;
+    holds.set_mark(mark.bytes());
+    return std::ranges::count_if(described->summary().holders(), [&](const auto& holder) {
+      if (destroyed_.contains(holder.address())) return false;
+      const auto listed = ask(holder.address(), holds);
+      return listed && listed->holds_size() > 0;
+    });
+  }
+
+  void judge_requests() {
+    Seen all;
+    for (const auto& [period, seen] : seen_) {
+      for (const auto& [name, times] : {std::pair{"acknowledgements", &Seen::acknowledgements},
+                                        {"look-ups", &Seen::look_ups},
+                                        {"re-runs", &Seen::reruns},
+                                        {"searches", &Seen::searches}}) {
+        const Times& some = seen.*times;
+        (all.*times).add(some);
+        fmt::print(out_, "{}: {} {}, {} failed; median {:.3f} s, 90% {:.3f}, 99% {:.3f}\n", period,
+                   some.size(), name, some.failed(), some.quantile(0.5), some.quantile(0.9),
+                   some.quantile(0.99));
+      }
+    }
+    verdict_.reached["a mark was looked up"] = all.look_ups.size();
+    at_most("acknowledgement p99.9", all.acknowledgements.quantile(0.999), kAnswerSeconds);
+    at_most("look-up p99", all.look_ups.quantile(0.99), kLookUpSeconds);
+    at_most("search p99", all.searches.quantile(0.99), kSearchSeconds);
   }
 
   std::map<Role, Census::Group> print(std::string_view phase, const Census& census) {
@@ -224,6 +263,7 @@ class Trial {
   Fleet fleet_{universe_, plan_.machines, 1s * plan_.head_start_s};
   std::map<std::string, Seen> seen_;
   Traffic traffic_{fleet_};
+  std::set<os::Address> destroyed_;
   double founded_s_ = INFINITY;
   double joined_s_ = INFINITY;
   Verdict verdict_;

@@ -8,7 +8,7 @@ namespace tickrec::simulation::fleet {
 
 // In their order.
 enum class Phase : uint8_t {
-  kStart,    // All servers start together, and then all rooms.
+  kStart,    // All servers start together, and then all rooms, in which testers press at once.
   kRest,     // Nobody presses.
   kBacklog,  // Old marks are verified, beside ten presses a second.
   kBurst,    // 500 presses in a second, as one machine in fifty crashes for 30 s.
@@ -20,7 +20,8 @@ struct Plan {
   unsigned machines = 1000;
   unsigned rooms = 200;
   unsigned backlog = 10'000;
-  unsigned head_start_s = 0;  // Of the seeds and gateways.
+  unsigned head_start_s = 0;         // Of the seeds and gateways.
+  Phase first_phase = Phase::kRest;  // After the start, which is never left out.
   Phase last_phase = Phase::kFaults;
 };
 
