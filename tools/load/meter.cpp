@@ -146,7 +146,7 @@ std::vector<Machine> Meter::busiest() const {
   return machines;
 }
 
-os::Task<> Meter::check_share_full() {
+os::Task<> Meter::check_share_full(std::string refusal) {
   const Workload::Cluster& cluster = run_.workload.cluster;
   // Inventories take a moment to reach a gateway, and a release may follow the refusal at once, so
   // the fullest of the readings around it counts.
@@ -161,8 +161,9 @@ os::Task<> Meter::check_share_full() {
     fullest = std::max(fullest.value_or(0), share > 0 ? status.held_bytes / share : 1);
   }
   if (!fullest || *fullest >= kFullEnough) co_return;
-  run_.findings.fault(run_.findings.cluster, "early_share_full",
-                      fmt::format("marks filled {:.0f}% of the shares", 100 * *fullest));
+  run_.findings.fault(
+      run_.findings.cluster, "early_share_full",
+      fmt::format("marks filled {:.0f}% of the shares: {}", 100 * *fullest, refusal));
 }
 
 }  // namespace tickrec::load

@@ -23,7 +23,7 @@ class Meter {
   // knows.
   std::vector<Machine> busiest() const;
   // Counts a breach if a press was refused for a full share while there was room.
-  os::Task<> check_share_full();
+  os::Task<> check_share_full(std::string refusal);
 
  private:
   struct Reading {

@@ -33,9 +33,7 @@ Json account_of(std::vector<const PressTrace*> presses) {
 PhaseTimes phases_of_rerun(const Json& rerun, double wall_ms) {
   const Json own = rerun.value("times_ms", Json::object());
   const Json pieces = rerun.value("pieces", Json::array());
-  const auto ends_ms = [](const Json& piece) {
-    return piece.value("sent_ms", 0.0) + piece.value("ms", 0.0);
-  };
+  const auto ends_ms = [](const Json& piece) { return piece.value("ended_ms", piece.at("ms")); };
   const Json last =
       pieces.empty() ? own : std::ranges::max_element(pieces, {}, ends_ms)->at("times_ms");
   PhaseTimes phases{{"command", wall_ms - own.value("total", 0.0) + own.value("start", 0.0)},

@@ -104,10 +104,10 @@ os::Task<Reruns::Result> Reruns::verify(std::string subject, Window window, bool
 void Reruns::tally_pieces(const Finished& finished, const Scratch& scratch, Tally& tally) {
   const Json pieces = finished.json().value("pieces", Json::array());
   double cpu_ms = 1000 * finished.cpu_s + finished.json().value("abandoned_ms", 0.0);
-  if (finished.json().contains("abandoned_ms")) tally.add("splits_abandoned");
+  if (finished.json().contains("abandoned_ms")) tally.add("reruns_with_spare_plays");
   std::vector<std::optional<Machine>> machines;
   for (const Json& piece : pieces) {
-    cpu_ms += piece.at("cpu_ms").get<double>() * piece.at("tries").get<double>();
+    cpu_ms += piece.at("cpu_ms").get<double>();
     machines.push_back(run_.layout.machine_called(piece.at("machine")));
     if (piece.at("tries") > 1) tally.add("pieces_started_again");
     for (const auto& [part, ms] : piece.at("times_ms").items())
