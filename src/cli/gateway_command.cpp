@@ -1,3 +1,6 @@
+#include <arpa/inet.h>
+#include <ifaddrs.h>
+#include <net/if.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 
@@ -44,6 +47,28 @@ os::Address local_address(const os::Address& listening) {
   return os::join_address(parts);
 }
 
+// A pod's name may resolve only once it is ready, for which recorders must reach it first. Of
+// several addresses, nobody can tell which they would use.
+os::Address address_by_number(const protocol::Settings& settings, const os::Address& listen) {
+  os::HostAndPort parts = os::split_address(listen);
+  ifaddrs* first = nullptr;
+  if (settings.advertised(listen) == listen || (parts.host != "0.0.0.0" && parts.host != "::") ||
+      ::getifaddrs(&first) != 0)
+    return {};
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owned(first, ::freeifaddrs);
+  unsigned found = 0;
+  for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
+    if (each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET ||
+        (each->ifa_flags & (IFF_UP | IFF_LOOPBACK)) != IFF_UP)
+      continue;
+    std::array<char, INET_ADDRSTRLEN> text{};
+    parts.host = ::inet_ntop(AF_INET, &reinterpret_cast<sockaddr_in*>(each->ifa_addr)->sin_addr,
+                             text.data(), text.size());
+    ++found;
+  }
+  return found == 1 ? os::join_address(parts) : os::Address();
+}
+
 // On loopback the page is served in plain as well, so a bad file stops only HTTPS.
 os::Credentials read_web_identity(const fs::path& file) {
   const Bytes pem = read_file(file);
@@ -85,7 +110,9 @@ struct Gateway {
                                           .advertise = settings.advertised(listen),
                                           .peers = settings.gateways,
                                           .data = settings.data,
-                                          .copies = settings.copies};
+                                          .copies = settings.copies,
+                                          .seeds = settings.recorders,
+                                          .by_number = address_by_number(settings, listen)};
     gateway::Gateway gateway(host, options, gatekeeper);
 
     protocol::Gateways itself(host, {local_address(gateway.address()), options.advertise});

@@ -43,6 +43,8 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
       repairer_(host, index_, readiness_),
       admitter_(host, index_, readiness_, proposer_, std::bind_front(&Peers::up, &peers_),
                 options.peers),
+      roll_call_(host, index_, {peers_.boot(), options.advertised(), options.by_number},
+                 options.seeds),
       rate_limit_(host.loop, kRequestsPerSecond, kRequestsInBurst),
       server_(host, gatekeeper, options.listen) {
   index_.watchers = {

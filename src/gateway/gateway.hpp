@@ -34,6 +34,8 @@ struct GatewayOptions {
   os::Path data;                   // For its note of the ledger. Empty: it keeps none.
   unsigned copies = 3;
   os::Duration tombstone_recency = protocol::kTombstoneRecency;  // As the recorders'. For tests.
+  std::vector<os::Address> seeds;  // Recorders to introduce itself to, if none finds it.
+  os::Address by_number;           // For those that cannot resolve its name. May be empty.
 
   const os::Address& advertised() const { return advertise.empty() ? listen : advertise; }
 };
@@ -133,7 +135,7 @@ class Gateway {
   Releaser releaser_{host_, index_, locator_, proposer_, enroller_};
   Editor editor_{locator_, proposer_, enroller_};
   Drainer drainer_{host_, index_, readiness_, proposer_, repairer_};
-  RollCall roll_call_{host_, index_, peers_.boot()};
+  RollCall roll_call_;
   Workers workers_{host_.loop, index_.fleet()};
   Unproved unproved_{host_.loop, index_, workers_};
   ProofEnroller proofs_{host_, index_, proposer_, enroller_};

@@ -22,6 +22,8 @@ class KnownGateways {
 
   // False if it is known already, or there are too many.
   bool configure(const os::Address& gateway) { return keep(gateway, os::kNever); }
+  // The same, for one that gives its own address. It is kept as if another had named it.
+  bool introduce(const os::Address& gateway, os::Time now) { return keep(gateway, now + kMemory); }
 
   // `from` has answered, and named these gateways as up.
   template <typename Addresses>

@@ -38,6 +38,9 @@ constexpr os::Duration kOwnAddressPeriod = 10s;
 constexpr os::Duration kOpenRetryDelay = 1s;
 // A large disk takes minutes to read. By then the gateways would be copying all that it holds.
 constexpr os::Duration kFirstCheckTime = 3s;
+// For a new recorder with many seeds to learn whether it has a delegate. If a large fleet that
+// starts all at once reported directly, the first contacts alone would fill the gateways.
+constexpr os::Duration kTimeToSizeUp = 5s;
 // Reads share a few threads with syncs, and must leave some free for a mark's.
 constexpr size_t kFetchesAtOnce = 4;
 constexpr size_t kFetchesWaiting = 1024;
@@ -205,7 +208,12 @@ class Recorder::Service {
     log::info("recorder ready", "id", identity_.id(), "address", info_.address(), "holds",
               store_->holds.size(), "used", format_size(store_->volume.used_bytes()));
 
+    const bool may_be_in_large_fleet =
+        directory_->roster().size() == 1 && options_.seeds.size() > options_.small_fleet;
+    const os::Time size_known = host_.loop.now() + (may_be_in_large_fleet ? kTimeToSizeUp : 0s);
     co_await scrubber_->first_check(host_.loop.now() + kFirstCheckTime);
+    while (directory_->delegates().stretches() == 0 && host_.loop.now() < size_known)
+      co_await directory_->delegates().changed().wait_until(size_known);
     reporters_->start(directory_->delegates(), info_.address(), options_.gateways);
   }
 
@@ -605,7 +613,7 @@ class Recorder::Service {
   }
 
   Answer<protocol::ReportDirectly> report_directly(Caller, protocol::ReportDirectly request) {
-    reporters_->report_directly(request.gateway_boot());
+    reporters_->report_directly(request);
     co_return protocol::ReportDirectly::Reply();
   }
 

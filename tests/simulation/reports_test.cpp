@@ -194,6 +194,20 @@ TEST_F(Reports, ARestartedGatewayHearsEverybodyThroughTheDelegates) {
   EXPECT_EQ(count("Inventory"), 0U);
 }
 
+TEST_F(Reports, AGatewayThatNobodyKnowsOrCanResolveIntroducesItself) {
+  save(0);
+  sim::Process& process = restart("north", "north");
+  const gateway::GatewayOptions options{.listen = "north:1",
+                                        .advertise = "unresolved:1",
+                                        .seeds = settings.recorders,
+                                        .by_number = "north:1"};
+  gateways["north"] =
+      &process.start<gateway::Gateway>(process.host(), options, process.gatekeeper());
+  EXPECT_TRUE(universe.run_until(
+      [&] { return held("north") == 1 && index("north").fleet().ring().size() == kMachines; },
+      2min));
+}
+
 TEST_F(Reports, AWorkerCallsOnlyItsMachinesRecorderOrAnotherWhileThatIsDown) {
   universe.run_for(10s);
   EXPECT_EQ(callers("Attend").size(), kMachines);

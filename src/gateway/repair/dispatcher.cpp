@@ -21,13 +21,12 @@ Dispatcher::Dispatcher(os::Host& host)
     : host_(host),
       connections_(host.timings.connections_per_second, host.timings.connections_in_reserve) {}
 
-bool Dispatcher::has_room(const Burden& burden) const {
+bool Dispatcher::may_order(const RecorderId& actor, size_t batch) const {
   const os::Time now = host_.loop.now();
-  const auto connected = connected_until_.find(burden.actor->id);
+  const auto connected = connected_until_.find(actor);
   const bool may_call = (connected != connected_until_.end() && now < connected->second) ||
                         connections_.ready_at() <= now;
-  return may_call && running_ < kOrdersInAll * host_.budget.pace() &&
-         has_room(burden.actor->id, burden.batch) && has_room(burden.target->id, burden.batch);
+  return may_call && running_ < kOrdersInAll * host_.budget.pace() && has_room(actor, batch);
 }
 
 bool Dispatcher::is_failing() const {

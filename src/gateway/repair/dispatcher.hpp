@@ -24,8 +24,10 @@ class Dispatcher {
  public:
   explicit Dispatcher(os::Host& host);
 
-  bool has_room(const RecorderId& recorder, size_t batch) const;
-  bool has_room(const Burden& burden) const;
+  bool may_order(const RecorderId& actor, size_t batch) const;
+  bool has_room(const Burden& burden) const {
+    return may_order(burden.actor->id, burden.batch) && has_room(burden.target->id, burden.batch);
+  }
 
   // The order counts from this call until the task ends, which says whether it worked.
   template <typename Request>
@@ -50,6 +52,7 @@ class Dispatcher {
   static os::Task<> without_reply(os::Task<Reply> call) {
     co_await call;
   }
+  bool has_room(const RecorderId& recorder, size_t batch) const;
   static os::Duration time_for(const Burden& burden);
   std::set<RecorderId> take_on(const Burden& burden);
   os::Task<os::Outcome<>> see_through(std::set<RecorderId> recorders, size_t batch,

@@ -41,11 +41,12 @@ Repairer::Repairer(os::Host& host, const Index& index, const Readiness& readines
 }
 
 os::Task<> Repairer::run() {
-  for (;;) {
+  for (bool has_moved = false;;) {
     const bool due = !agenda_.empty() && agenda_.begin()->first <= host_.loop.now();
-    const bool busy = readiness_.trusts_view() && (due || !queues_.empty());
+    const bool busy = readiness_.trusts_view() && (due || (has_moved && !queues_.empty()));
     const bool press_waits = host_.loop.now() < index_.fleet().outsized_at() + kSettle;
-    co_await os::sleep(host_.loop, busy ? 2ms : press_waits ? 20ms : 200ms);
+    co_await os::sleep(host_.loop, 2ms);
+    if (!busy) co_await order_ended_.wait_for(press_waits ? 18ms : queues_.empty() ? 198ms : 50ms);
     if (!readiness_.trusts_view()) continue;
     view_trusted_ = host_.loop.now();
     // Marks that were saved while a zone was out of reach can now be spread over it.
@@ -56,7 +57,7 @@ os::Task<> Repairer::run() {
         host_.loop.now() >= balanced_at_ + kSettle || index_.fleet().outsized_at() > balanced_at_;
     if (queues_.empty() && running_.empty() && is_balancing_due) balance();
     review_due();
-    start_some();
+    has_moved = start_some();
     if (queues_.empty() && !due) history_.work();
   }
 }
@@ -154,7 +155,7 @@ bool Repairer::is_dependable() const {
 }
 
 // The recorders take turns, each starting as many as it can.
-void Repairer::start_some() {
+bool Repairer::start_some() {
   size_t plans_left = kPlansInRound;
   for (size_t turns = std::min(queues_.size(), kPlansInRound); turns > 0 && plans_left > 0;
        --turns) {
@@ -168,12 +169,13 @@ void Repairer::start_some() {
     }
     if (queue.empty()) queues_.erase(turn);
   }
+  return plans_left < kPlansInRound;
 }
 
 bool Repairer::start(const RecorderId& actor, const Turn& turn) {
   const MarkId& mark = turn.mark;
   const Mark* known = index_.marks().find(mark);
-  if (known != nullptr && !dispatcher_.has_room(actor, known->batch())) return false;
+  if (known != nullptr && !dispatcher_.may_order(actor, known->batch())) return false;
   const std::optional<RepairOrder> order = plan(mark);  // Much may have changed while it waited.
   if (!order) return true;
   // If another gateway has done the urgent part, the rest goes to the back.
@@ -219,6 +221,7 @@ os::Task<> Repairer::follow(MarkId mark, Kind kind, Offer offer, uint64_t bytes,
                             os::Task<os::Outcome<>> order) {
   const os::Outcome<> done = co_await order;
   running_.erase(mark);
+  if (!queues_.empty()) order_ended_.notify();
   Retry& retry = retries_[mark];
   retry.not_before = host_.loop.now() + kReportTime + index_.fleet().news_gap();
   if (!done) retry.after_failure(host_);

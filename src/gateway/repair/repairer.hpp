@@ -55,7 +55,8 @@ class Repairer {
   bool is_in_vain(const RepairOrder& order, const Mark& mark) const;
   // Whether an order that only an outage calls for must wait.
   bool is_over_budget(const RepairOrder& order, const Mark& mark);
-  void start_some();
+  // False if every mark that it looked at must wait.
+  bool start_some();
   // False if the mark must wait for a recorder, and keep its place.
   bool start(const RecorderId& actor, const Turn& turn);
   os::Task<os::Outcome<>> give(const MarkId& mark, const RepairOrder& order);
@@ -86,6 +87,7 @@ class Repairer {
   os::Time balanced_at_;
   size_t balancings_ = 0;
   uint64_t spares_dropped_ = 0;
+  os::Signal order_ended_{host_.loop};
   os::Scope tasks_;
 };
 

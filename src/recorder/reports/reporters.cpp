@@ -36,10 +36,14 @@ void Reporters::hurry() {
 }
 
 // A gateway that has yet to answer is not known by its boot, and may be any that is failing.
-void Reporters::report_directly(uint64_t gateway_boot) {
+void Reporters::report_directly(const protocol::ReportDirectly& request) {
+  if (!courier_) return;
+  for (const os::Address& gateway : request.addresses()) {
+    if (known_.introduce(gateway, host_.loop.now())) add(gateway);
+  }
   for (auto& [gateway, reporter] : reporters_) {
     const auto lead = leads_to_.find(gateway);
-    if (lead != leads_to_.end() && lead->second != std::to_string(gateway_boot)) continue;
+    if (lead != leads_to_.end() && lead->second != std::to_string(request.gateway_boot())) continue;
     courier_->go_directly(gateway);
     reporter.report_now();
   }

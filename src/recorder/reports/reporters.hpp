@@ -24,7 +24,7 @@ class Reporters : Reporter::Owner {
   void note_news(bool pressing);
   // Someone waits for the next reports.
   void hurry();
-  void report_directly(uint64_t gateway_boot);
+  void report_directly(const protocol::ReportDirectly& request);
   const std::vector<os::Address>& gateways() const { return gateways_; }
   // Every gateway has been tried, and the last inventory to each got no reply.
   bool all_failing() const { return !failing_.empty() && failing_.size() == gateways_.size(); }
