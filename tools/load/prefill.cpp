@@ -5,6 +5,7 @@
 
 #include "load/presses.hpp"
 #include "load/side_by_side.hpp"
+#include "protocol/remaking/youth.hpp"
 
 namespace tickrec::load {
 namespace {
@@ -15,8 +16,9 @@ constexpr size_t kPressesAtOnce = 4;
 
 size_t rooms_at_once() { return std::max(1U, std::thread::hardware_concurrency() / 2); }
 
-// Each filler is a room of one step, whose whole world is its own. It is given three recorders
-// and no gateway, since placement by a gateway would leave the last recorders to luck.
+// Each filler is a room whose whole world is its own. It plays a few long steps, since a short
+// session is stored as its recipe alone. It is given three recorders and no gateway, since
+// placement by a gateway would leave the last recorders to luck.
 os::Task<> fill(Run& run, Server& recorder, os::Time deadline) {
   const Workload::Cluster& cluster = run.workload.cluster;
   const auto wanted =
@@ -26,6 +28,8 @@ os::Task<> fill(Run& run, Server& recorder, os::Time deadline) {
                           .unique_percent = 100,
                           .step_cpu_ms = 0},
                 .machine = recorder.machine()};
+  const auto least_bytes = static_cast<uint64_t>(plan.shape.compressed_mb() * kMb / 2);
+  plan.shape.steps_per_s = 1;
   for (int failures = 0, rooms = 0; recorder.bytes_written() < wanted; ++rooms) {
     if (failures == kFailuresInARow || run.loop().now() > deadline) {
       co_return run.findings.fault(run.findings.cluster, "prefill_incomplete",
@@ -34,14 +38,14 @@ os::Task<> fill(Run& run, Server& recorder, os::Time deadline) {
     }
     plan.seed = run.draws("history", plan.machine, rooms).next();
     Launch filler = launch_of(run, plan).server;
-    filler.option("--steps", 1).arguments.emplace_back("--unpaced");
+    filler.option("--steps", protocol::kYouth / 1s + 1).arguments.emplace_back("--unpaced");
     filler.variables["TICKREC_GATEWAYS"] = run.addresses({}, Port::kGateway);
     filler.variables["TICKREC_RECORDERS"] =
         run.addresses(run.layout.recorders_from(plan.machine, kCopies), Port::kRecorder);
     const uint64_t before = recorder.bytes_written();
     co_await run_to_end(run.real, filler, 60s);
     recorder.observe();
-    failures = recorder.bytes_written() > before ? 0 : failures + 1;
+    failures = recorder.bytes_written() > before + least_bytes ? 0 : failures + 1;
   }
 }
 
