@@ -28,7 +28,6 @@ os::Task<> fill(Run& run, Server& recorder, os::Time deadline) {
                           .unique_percent = 100,
                           .step_cpu_ms = 0},
                 .machine = recorder.machine()};
-  const auto least_bytes = static_cast<uint64_t>(plan.shape.compressed_mb() * kMb / 2);
   plan.shape.steps_per_s = 1;
   for (int failures = 0, rooms = 0; recorder.bytes_written() < wanted; ++rooms) {
     if (failures == kFailuresInARow || run.loop().now() > deadline) {
@@ -45,7 +44,7 @@ os::Task<> fill(Run& run, Server& recorder, os::Time deadline) {
     const uint64_t before = recorder.bytes_written();
     co_await run_to_end(run.real, filler, 60s);
     recorder.observe();
-    failures = recorder.bytes_written() > before + least_bytes ? 0 : failures + 1;
+    failures = recorder.bytes_written() > before ? 0 : failures + 1;
   }
 }
 
