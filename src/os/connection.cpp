@@ -1,6 +1,8 @@
 #include "os/connection.hpp"
 
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <boost/asio/write.hpp>
 
@@ -13,16 +15,16 @@ namespace asio = boost::asio;
 
 constexpr size_t kBatchBytes = 256 * limits::kKiB;
 
-// Keep-alives find a peer that vanished and keep the path to an idle one warm.
-void tune(int socket, Duration dead_path) {
-  const auto set = [socket](int level, int option, int value) {
-    ::setsockopt(socket, level, option, &value, sizeof value);
-  };
-  set(IPPROTO_TCP, TCP_NODELAY, 1);
-  set(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set(IPPROTO_TCP, TCP_KEEPIDLE, 12);
-  set(IPPROTO_TCP, TCP_KEEPINTVL, 3);
-  set(IPPROTO_TCP, TCP_USER_TIMEOUT, dead_path / std::chrono::milliseconds(1));
+void set_option(int socket, int level, int option, int value) {
+  ::setsockopt(socket, level, option, &value, sizeof value);
+}
+
+void tune(int socket, Duration dead_path, Duration keep_alive) {
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, keep_alive / std::chrono::seconds(1));
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 3);
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, dead_path / std::chrono::milliseconds(1));
 }
 
 tcp_info info_of(Socket& socket) {
@@ -42,6 +44,8 @@ bool fill(Bytes& target, size_t size, BytesView& source) {
 
 }  // namespace
 
+void delay_acknowledgement(int socket) { set_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0); }
+
 bool is_loopback(const asio::ip::address& address) {
   if (address.is_v6() && address.to_v6().is_v4_mapped()) {
     return asio::ip::make_address_v4(asio::ip::v4_mapped, address.to_v6()).is_loopback();
@@ -49,9 +53,9 @@ bool is_loopback(const asio::ip::address& address) {
   return address.is_loopback();
 }
 
-void Connection::start(std::unique_ptr<TlsSession> tls, Duration dead_path) {
+void Connection::start(std::unique_ptr<TlsSession> tls, Duration dead_path, Duration keep_alive) {
   tls_ = std::move(tls);
-  tune(socket_.native_handle(), dead_path);
+  tune(socket_.native_handle(), dead_path, keep_alive);
   socket_.non_blocking(true);
   started_ = true;
   resume_reading();
@@ -63,6 +67,19 @@ void Connection::close() {
   boost::system::error_code ignored;
   std::ignore = socket_.close(ignored);
   queue_.clear();
+}
+
+void Connection::reset() {
+  boost::system::error_code ignored;
+  std::ignore = socket_.set_option(asio::socket_base::linger(true, 0), ignored);
+  close();
+}
+
+bool Connection::is_backed_up() {
+  if (!started_ || !writing_.empty()) return true;
+  int unsent = 0;
+  ::ioctl(socket_.native_handle(), SIOCOUTQNSD, &unsent);
+  return unsent > 0 || info_of(socket_).tcpi_retransmits > 0;
 }
 
 // One retransmission is an ordinary loss. The second comes after 0.6 s.
@@ -107,6 +124,7 @@ void Connection::read_available() {
   if (error == asio::error::would_block) return;
   if (error == asio::error::eof) fail(Cause::kUnavailable, "it closed the connection");
   if (error) fail(Cause::kUnavailable, "{}", error.message());
+  bytes_received_ += count;
   if (ignoring_) return;
   const std::chrono::milliseconds waited(info.tcpi_last_data_recv);
   if (!tls_) return take_frames({raw.data(), count}, waited);

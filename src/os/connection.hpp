@@ -20,6 +20,11 @@ constexpr BytesView kProtocolName = "tickrec";
 constexpr uint8_t kWireVersion = 1;
 // Longer than this, a partition has pushed TCP into waits that a new connection would not have.
 constexpr Duration kLongestRetransmission = std::chrono::seconds(20);
+// Callers have closed an idle connection by then, unless they have vanished.
+constexpr Duration kLongestIdle = 2 * kIdleLife;
+
+// Has the next acknowledgement wait for bytes that are about to be sent, which saves a packet.
+void delay_acknowledgement(int socket);
 
 // Loopback traffic never leaves the machine, so it alone goes unencrypted.
 bool is_loopback(const boost::asio::ip::address& address);
@@ -43,13 +48,20 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Socket& socket() { return socket_; }
   // Call once the socket is connected. `tls` is null for a plain one.
-  // It breaks off once what it sends has gone unacknowledged for `dead_path`.
-  void start(std::unique_ptr<TlsSession> tls, Duration dead_path = kLongestRetransmission);
+  // It breaks off once what it sends has gone unacknowledged for `dead_path`. TCP tests the path
+  // whenever it has been idle for `keep_alive`.
+  void start(std::unique_ptr<TlsSession> tls, Duration dead_path = kLongestRetransmission,
+             Duration keep_alive = kLongestIdle);
   void close();
+  // The same in one packet, where close() takes three. What is on its way may be lost.
+  void reset();
   bool closed() const { return closed_; }
   bool started() const { return started_; }
   // Whether TCP is sending the same bytes again and again, at ever longer intervals.
   bool is_retransmitting();
+  // Whether bytes are waiting to leave, or to be sent again.
+  bool is_backed_up();
+  uint64_t bytes_received() const { return bytes_received_; }
   Duration round_trip();
   // During on_frame: at least how long the frame's bytes waited to be read.
   Duration waited() const { return waited_; }
@@ -92,6 +104,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool reading_ = false;
   bool ignoring_ = false;
   Duration waited_{};
+  uint64_t bytes_received_ = 0;
   uint64_t frame_limit_ = 0;
   Bytes header_;
   Bytes payload_;

@@ -132,6 +132,7 @@ void Resolver::on_finding(const std::string& host, int first_server, Answer find
 void Resolver::answer_waiting(Name& name) {
   std::ranges::stable_partition(name.answer.addresses,
                                 [&](const auto& address) { return address == name.preferred; });
+  name.answer.is_old = loop_.now() - name.answered_at >= kFreshFor;
   loop_.post([mailbox = mailbox_, waiting = std::exchange(name.waiting, {}), answer = name.answer] {
     for (const Callback& done : waiting) {
       if (mailbox->io != nullptr) done(answer);

@@ -26,6 +26,7 @@ class Resolver {
   struct Answer {
     std::vector<boost::asio::ip::address> addresses;
     std::string failure;  // Why there are no addresses.
+    bool is_old = false;  // The name servers did not confirm it just now.
   };
   using Callback = std::function<void(const Answer&)>;
 

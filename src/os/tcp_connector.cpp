@@ -2,6 +2,8 @@
 
 #include <boost/asio/io_context.hpp>
 
+#include "os/connection.hpp"
+
 namespace tickrec::os {
 namespace {
 
@@ -14,6 +16,9 @@ void TcpConnector::try_next() {
   if (sockets_.size() == endpoints_.size()) return;
   const Endpoint& endpoint = endpoints_[sockets_.size()];
   Socket& socket = sockets_.emplace_back(io_);
+  // The caller speaks first, so its first bytes can end TCP's handshake too.
+  if (boost::system::error_code error; !socket.open(endpoint.protocol(), error))
+    delay_acknowledgement(socket.native_handle());
   socket.async_connect(endpoint, [weak = weak_from_this(), &socket, &endpoint](const auto& error) {
     if (const auto connector = weak.lock()) connector->on_result(error, socket, endpoint);
   });

@@ -58,6 +58,7 @@ class TcpNetwork::TcpListener : public Listener {
         acceptor_(bind_to(network.io_, address)),
         tls_(acceptor_.local_endpoint().address(), network.credentials_),
         answers_(network.loop_) {
+    delay_acknowledgement(acceptor_.native_handle());  // Its connections inherit that.
     accept();
   }
 

@@ -12,18 +12,18 @@ constexpr os::Duration kLongestQueue = 400ms;
 constexpr os::Duration kLongestDelay = 1ms;
 constexpr size_t kPacketBytes = 60'000;
 // Of TCP's and TLS's handshakes, from the caller and the server in turn. The last is charged with
-// the tickets and the eventual close.
-constexpr std::array<unsigned, 4> kHandshakePackets{1, 1, 2, 8};
+// the eventual close, and two acknowledgements that only a slow machine sends on their own.
+constexpr std::array<unsigned, 4> kHandshakePackets{1, 1, 1, 4};
 // As Linux has them.
 constexpr os::Duration kFirstResend = 200ms;
 constexpr os::Duration kFirstResendOfSyn = 1s;
 // As src/os has them.
 constexpr os::Duration kLongestResending = 20s;
 constexpr os::Duration kSlowConnect = 1s;
-constexpr os::Duration kKeepAlive = 12s;
-constexpr os::Duration kIdleLife = 150s;
-// Each end probes the other, and is answered.
-constexpr unsigned kKeepAlivePackets = 4;
+constexpr os::Duration kKeepAlive = 25s;
+constexpr os::Duration kIdleLife = 120s;
+// The caller probes, and is answered. Here it does so on every lane.
+constexpr unsigned kKeepAlivePackets = 2;
 constexpr os::Duration kProbingPeriod = 20ms;
 
 // Each is acknowledged.

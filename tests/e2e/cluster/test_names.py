@@ -129,6 +129,31 @@ def test_a_room_remembers_addresses_while_every_name_server_is_dead(site, fault)
     assert len(room.wait_for("answer", answered + 1)[-1]["holders"]) == 3
 
 
+def test_a_room_follows_a_name_whose_old_address_leads_to_another_recorder(site):
+    presses = " ".join(map(str, range(30, 9000, 90)))
+    room = site.room.start(site.on_room(f"synthetic-room --steps 9000 --mark {presses}", "room"))
+    room.wait_for("answer")
+    names = site.name_servers[0].names
+    del names["recorder-3"]
+    for recorder in site.recorders[1:]:
+        recorder.kill()
+
+    def restart_third_as(name, ip):
+        site.servers.start(f"tickrec recorder --config server.toml --machine {name} --data {name}"
+                           f" --listen {ip}:7412 --advertise {name}:7412 --budget 1GB"
+                           f" --http {ip}:7512")
+
+    # The room remembers this address for recorder-3, and so holds both its streams' connections.
+    restart_third_as("recorder-2", site.servers.ip)
+    wait_until(lambda: site.room.shell("ss -Htn state established dport = :7412").stdout,
+               "the room has called the old address")
+    answered = len(room.events("answer")) + 1  # One answer may be on its way.
+    site.servers.shell("ip address add 10.0.0.99/24 dev eth0")
+    restart_third_as("recorder-3", "10.0.0.99")
+    names["recorder-3"] = "10.0.0.99"
+    assert len(room.wait_for("answer", answered + 1)[-1]["holders"]) == 3
+
+
 def test_a_name_that_does_not_exist_is_reported_as_that(site):
     del site.name_servers[0].names["gateway"]
     assert "gateway:7400: could not look up its name" in site.status(code=COULD_NOT_RUN).stderr
