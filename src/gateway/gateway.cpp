@@ -39,7 +39,6 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
       feed_(host, index_, {host, options.data, gatekeeper.authority(), options.advertised()}),
       readiness_(host.loop, index_, [this] { return is_behind(); }),
       peers_(host, index_, options.advertised(), options.peers),
-      placement_(host, index_),
       repairer_(host, index_, readiness_),
       admitter_(host, index_, readiness_, proposer_, std::bind_front(&Peers::up, &peers_),
                 options.peers),
@@ -173,7 +172,7 @@ ListForgotten::Reply Gateway::list_forgotten(const ListForgotten& request) const
 os::Task<Place::Reply> Gateway::place(Caller caller, Place request) {
   co_await readiness_.wait_for_zones();
   gatekeeper_.require_unrevoked(caller.token_id);
-  co_return placement_.place(request);
+  co_return name_recorders(index_, std::move(request), host_.random);
 }
 
 os::Task<ListWorkers::Reply> Gateway::list_workers(Caller caller, ListWorkers request) {

@@ -126,7 +126,6 @@ class Gateway {
   LedgerFeed feed_;
   Readiness readiness_;
   Peers peers_;
-  Placement placement_;
   Locator locator_{host_, index_, readiness_, feed_};
   Repairer repairer_;
   Proposer proposer_{host_, index_, feed_};

@@ -6,6 +6,8 @@
 #include <sys/statvfs.h>
 
 #include <algorithm>
+#include <array>
+#include <atomic>
 
 #include "base/fd.hpp"
 #include "base/files.hpp"
@@ -39,6 +41,16 @@ Result checked_reading(Result result, std::string_view verb, const Path& path) {
 void check(const std::error_code& error, std::string_view verb, const Path& path) {
   errno = error.value();
   checked(error ? -1 : 0, verb, path);
+}
+
+// For how long this thread has been ready to run without a core. 0 if the kernel does not say.
+Duration wait_for_a_core() {
+  thread_local const Fd kStatistics(::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
+  std::array<char, 80> text{};
+  if (::pread(kStatistics.get(), text.data(), text.size() - 1, 0) <= 0) return {};
+  char* after_time_run = nullptr;
+  std::ignore = std::strtoull(text.data(), &after_time_run, 10);
+  return std::chrono::nanoseconds(std::strtoull(after_time_run, nullptr, 10));
 }
 
 class RealFile : public File, public std::enable_shared_from_this<RealFile> {
@@ -104,9 +116,14 @@ class RealFile : public File, public std::enable_shared_from_this<RealFile> {
 
   Task<> sync_with(int (*system_call)(int)) {
     return offload(loop_, [self = shared_from_this(), system_call] {
+      const Time began = std::chrono::steady_clock::now();
+      const Duration waited_before = wait_for_a_core();
       checked(system_call(self->fd()), "sync", self->path_);
+      const Duration took = std::chrono::steady_clock::now() - began;
+      self->time_of_last_sync_ = std::max(took - (wait_for_a_core() - waited_before), Duration());
     });
   }
+  std::optional<Duration> time_of_last_sync() const override { return time_of_last_sync_; }
 
   bool try_lock() override { return ::flock(fd(), LOCK_EX | LOCK_NB) == 0; }
 
@@ -122,6 +139,7 @@ class RealFile : public File, public std::enable_shared_from_this<RealFile> {
   Loop& loop_;
   const Path path_;
   const Fd fd_;
+  std::atomic<Duration> time_of_last_sync_{};
 };
 
 class RealDisk : public Disk {

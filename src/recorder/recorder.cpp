@@ -89,7 +89,9 @@ class Recorder::Service {
     info_.set_zone(options_.zone);
     add_routes();
     server_.describe_with([this](os::Condition& condition) {
-      condition.stalled = ready() && store_->volume.health().is_stalled();
+      if (!ready()) return;
+      condition.stalled = store_->volume.health().is_stalled();
+      condition.load = directory_->stream_limit().percent_used();
     });
     tasks_.spawn(start());
   }
@@ -349,6 +351,8 @@ class Recorder::Service {
       store_->history.end(SessionId(request.session().id()));
     }
     if (member_->admission().is_needed()) co_await member_->admission().settle();
+    if (directory_->needs_admission(request))
+      co_await directory_->stream_limit().admit(SessionId(request.session().id()));
     receive(request);
     directory_->note_stream(request);
     remaker_->note_stream(request);

@@ -12,7 +12,8 @@ using namespace std::chrono_literals;
 
 constexpr uint32_t kOutlierFactor = 4;
 // While a recorder finds out whether its disk only had a hiccup.
-constexpr os::Duration kLookInterval = 100ms;
+constexpr os::Duration kFirstLook = 400ms;
+constexpr os::Duration kLongestLook = 10s;
 constexpr os::Duration kPingTime = 1s;
 // For the new stream to catch up, at 2 MB/s. After that the old one counts again.
 constexpr os::Duration kMoveTime = 10s;
@@ -27,16 +28,19 @@ DiskWatch::DiskWatch(LiveSession& session, History& history, RecorderPool& pool,
 }
 
 os::Task<> DiskWatch::run() {
-  for (;;) {
-    while (outlier() == nullptr) co_await streams_.changed().wait();
+  for (os::Duration look_interval = kFirstLook;;) {
+    while (outlier() == nullptr) {
+      co_await streams_.changed().wait();
+      look_interval = kFirstLook;
+    }
     co_await ask_for_speeds();
     const Stream* slow = outlier();
-    os::Duration rest = kLookInterval;
+    os::Duration rest = std::exchange(look_interval, std::min(2 * look_interval, kLongestLook));
     if (slow != nullptr && slow->disk().slow_for_ms() > 0) {
       const bool has_left = co_await leave(slow->recorder());
       if (!has_left) rest = kRestIfNoSpare;
     }
-    co_await os::sleep(session_.loop(), rest);
+    co_await os::sleep(session_.loop(), session_.host.budget.paced(rest));
   }
 }
 
@@ -86,7 +90,7 @@ std::vector<RecorderInfo> DiskWatch::spares_for(const RecorderInfo& slow) const 
 
 os::Task<bool> DiskWatch::leave(RecorderInfo slow) {
   const Entry* base = history_.latest(format::Piece::BASE);
-  if (base == nullptr) co_return false;
+  if (base == nullptr || !streams_.may_move()) co_return false;
   auto finding =
       protocol::find_cheapest_spare(session_.host, spares_for(slow), base->piece, kPingTime);
   const std::optional<protocol::Spare> spare = co_await finding;
@@ -96,8 +100,8 @@ os::Task<bool> DiskWatch::leave(RecorderInfo slow) {
             "for", spare->recorder.address());
   pool_.prefer(spare->recorder);
   pool_.note_slow_disk(slow.address());
-  stream->leave_until(session_.now() + kMoveTime +
-                      kMoveTimePerByte * static_cast<int64_t>(spare->lacking_bytes));
+  streams_.leave_until(*stream, session_.now() + kMoveTime +
+                                    kMoveTimePerByte * static_cast<int64_t>(spare->lacking_bytes));
   co_return true;
 }
 

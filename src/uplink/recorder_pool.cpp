@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.hpp"
+#include "protocol/spares.hpp"
 #include "uplink/machine_cache.hpp"
 
 namespace tickrec::uplink {
@@ -24,7 +25,9 @@ constexpr os::Duration kUnhurriedPlacementWait = 5s;
 constexpr int kPatiencesForGateways = 8;
 // A recorder answers in a few tens of milliseconds, or ten times that while all rooms start.
 constexpr os::Duration kSeedPatience = 400ms;
-constexpr os::Duration kSeedsTime = 2s;
+// If no press waits, at most one more is asked in that time.
+constexpr os::Duration kSeedsTime = 3s;
+constexpr os::Duration kUnhurriedSeedPatience = 1500ms;
 // Spares are renewed at this pace on average, so that a failover seldom picks a dead one.
 constexpr os::Duration kRefreshInterval = 60s;
 // A room that knows too few recorders is not being recorded, so it soon asks again.
@@ -92,7 +95,7 @@ RecorderPool::RecorderPool(LiveSession& session)
 
 os::Task<> RecorderPool::keep_fresh() {
   for (protocol::Backoff backoff(kFirstRetry, kLongestRetry);;) {
-    const Placement placed = co_await ask(std::vector<RecorderInfo>(), kUnhurriedPatience);
+    const Placement placed = co_await ask(std::vector<RecorderInfo>(), Haste::kNone);
     hurry();
     const bool enough = std::cmp_greater_equal(placed.recorders_size(), session_.options.copies);
     if (enough && may_replace(cached_for_zones(), placed))
@@ -101,22 +104,43 @@ os::Task<> RecorderPool::keep_fresh() {
     const os::Duration pause =
         enough ? kRefreshInterval / 2 + session_.host.random.up_to(kRefreshInterval)
                : backoff.next(session_.host.random);
-    co_await os::sleep(session_.loop(), pause);
+    co_await os::sleep(session_.loop(), enough ? session_.host.budget.paced(pause) : pause);
+    if (!enough) co_await session_.host.budget.wait_to_retry();
   }
 }
 
+os::Task<Placement> RecorderPool::ask_recorders(std::vector<os::Address> recorders,
+                                                const protocol::Place& request, Haste haste) {
+  const bool is_refresh = haste == Haste::kNone && request.spares();
+  protocol::Gateways any(session_.host, std::move(recorders),
+                         is_refresh ? protocol::Hedging::kNever : protocol::Hedging::kIfSlow);
+  co_return co_await any.call(request, kSeedsTime,
+                              haste == Haste::kNone ? kUnhurriedSeedPatience : kSeedPatience);
+}
+
 // Gateways are asked only if no recorder is known, or none of those can say.
-os::Task<Placement> RecorderPool::ask(std::vector<RecorderInfo> known, os::Duration patience) {
+os::Task<Placement> RecorderPool::ask(std::vector<RecorderInfo> known, Haste haste) {
   protocol::Place request = protocol::place_request(session_.info, known);
   request.set_spares(!used_.empty());
   os::Outcome<Placement> placed = Error(Cause::kUnavailable, "no recorder is known");
-  if (const std::vector<os::Address> seeds = this->seeds(); !seeds.empty()) {
-    protocol::Gateways any(session_.host, seeds);
-    placed = co_await os::attempt(any.call(request, kSeedsTime, kSeedPatience));
-  }
-  if (!placed && gateways_)
+  const std::vector<os::Address> seeds = this->seeds();
+  if (!seeds.empty()) placed = co_await os::attempt(ask_recorders(seeds, request, haste));
+  if (!placed && gateways_) {
+    const os::Duration patience =
+        haste == Haste::kNone ? kUnhurriedPatience : protocol::Gateways::kPatience;
     placed =
         co_await os::attempt(gateways_->call(request, kPatiencesForGateways * patience, patience));
+    // A gateway draws them by chance. They know better who has the map.
+    if (placed && seeds.empty() && haste == Haste::kNone) {
+      std::vector<os::Address> named;
+      for (const RecorderInfo& recorder : placed->recorders()) named.push_back(recorder.address());
+      auto better = co_await os::attempt(ask_recorders(named, request, haste));
+      if (better && better->recorders_size() >= placed->recorders_size()) {
+        zones_.learn(*placed);
+        placed = std::move(better);
+      }
+    }
+  }
   denial_.reset();
   was_answered_ = was_answered_ || placed || placed.error().cause() == Cause::kDenied;
   if (placed) {
@@ -170,12 +194,16 @@ os::Task<> RecorderPool::fall_back() {
 // The first packets to an idle peer can be slow, and a failover has no time for a handshake.
 os::Task<> RecorderPool::keep_spare_warm() {
   while (true) {
-    co_await os::sleep(session_.loop(),
-                       kWarmInterval / 2 + session_.host.random.up_to(kWarmInterval / 2));
+    const os::Duration pause = kWarmInterval / 2 + session_.host.random.up_to(kWarmInterval / 2);
+    co_await os::sleep(session_.loop(), session_.host.budget.paced(pause));
     const std::vector<RecorderInfo> recorders = healthy();
     if (recorders.size() <= session_.options.copies) continue;
     const os::Address spare = recorders[session_.options.copies].address();
     if (!co_await protocol::ping(session_.host, spare, 2s)) note_trouble(spare);
+    // The next in line may have more room.
+    if (protocol::is_loaded(session_.host.detector, spare))
+      std::ranges::stable_partition(
+          spares_, [&](const RecorderInfo& other) { return other.address() != spare; });
   }
 }
 
@@ -205,7 +233,7 @@ os::Task<Placement> RecorderPool::more(std::vector<RecorderInfo> known) {
   // With no gateway it asks only to learn how many zones a mark needs.
   const bool has_question = gateways_ || (session_.options.copies > 1 && !zones_.whole);
   if (!others.recorders().empty() || !has_question) co_return others;
-  co_return co_await ask(std::move(known), protocol::Gateways::kPatience);
+  co_return co_await ask(std::move(known), Haste::kWaitedFor);
 }
 
 os::Task<Placement> RecorderPool::more_for_hold(std::vector<RecorderInfo> known) {

@@ -48,10 +48,14 @@ class RecorderPool {
   os::Signal& changed() { return changed_; }
 
  private:
+  enum class Haste : uint8_t { kNone, kWaitedFor };
+
   os::Task<> keep_fresh();
   os::Task<> fall_back();
   os::Task<> keep_spare_warm();
-  os::Task<protocol::Place::Reply> ask(std::vector<RecorderInfo> known, os::Duration patience);
+  os::Task<protocol::Place::Reply> ask(std::vector<RecorderInfo> known, Haste haste);
+  os::Task<protocol::Place::Reply> ask_recorders(std::vector<os::Address> recorders,
+                                                 const protocol::Place& request, Haste haste);
   std::vector<os::Address> seeds() const;
   void learn(const protocol::Place::Reply& placement);
   std::vector<RecorderInfo> all() const;

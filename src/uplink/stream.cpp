@@ -20,7 +20,7 @@ constexpr uint64_t kAttachedBytes = 64 * limits::kKiB;
 constexpr size_t kBatchPieces = 256;
 // A paused room still tells its recorders that it is live, before they count it as silent.
 constexpr os::Duration kHeartbeat = 20s;
-// A recorder that takes longer over a batch is lagging, and another is brought in.
+// A recorder that takes longer over a batch is lagging.
 constexpr os::Duration kAllowedLag = 2s;
 constexpr os::Duration kAllowedLagPerByte = 200ns;  // 5 MB/s.
 // To a recorder that had no room for a base. An offer that it passes over costs one small call.
@@ -63,7 +63,9 @@ os::Task<> Stream::run() {
                                            protocol::Urgency::kHistory);
     auto reply = co_await os::attempt(std::move(delivery));
     sent_at_ = os::kNever;
+    refusal_.reset();
     if (!reply) {
+      if (session_.now() < asked_at + kAllowedLag) refusal_ = reply.error();
       const bool is_full = reply.error().cause() == Cause::kDiskFull;
       has_been_full_ = has_been_full_ || is_full;
       co_await back_off(reply.error().what());

@@ -45,11 +45,14 @@ class Stream {
   bool troubled() const { return troubled_ || session_.now() < left_until_; }
   bool was_answered() const { return boot_ != 0; }
   bool failing() const { return failing_; }
+  // Why it is failing, unless that is for want of an answer in time.
+  const std::optional<Error>& refusal() const { return refusal_; }
   // Its recorder has no room for all its rooms' checkpoints.
   bool tight() const { return tight_; }
   // As its recorder last said.
   const protocol::DiskSpeed& disk() const { return disk_; }
   void note_disk(const protocol::DiskSpeed& disk) { disk_ = disk; }
+  os::Time sent_at() const { return sent_at_; }  // Never, if no delivery is in progress.
   // When the delivery in progress should be done. `tolerance` multiplies the time allowed.
   os::Time due(int tolerance) const;
 
@@ -96,6 +99,7 @@ class Stream {
   bool told_end_ = false;
   bool has_been_full_ = false;
   bool failing_ = false;
+  std::optional<Error> refusal_;
   bool tight_ = false;
   protocol::DiskSpeed disk_;
   os::Time left_until_ = os::Time::min();

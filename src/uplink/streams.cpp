@@ -29,8 +29,6 @@ uint64_t slowest_rate(const LiveSession& session) {
   return std::max(kSlowestBytesPerSecond, session.info.world_bytes() / kSlowestSecondsPerWorld);
 }
 
-bool is_sound(const Stream& stream) { return !stream.troubled(); }
-
 }  // namespace
 
 Streams::Streams(LiveSession& session, History& history, RecorderPool& pool,
@@ -40,6 +38,7 @@ Streams::Streams(LiveSession& session, History& history, RecorderPool& pool,
       pool_(pool),
       object_sender_(object_sender),
       changed_(session.loop()),
+      moves_(session, streams_, changed_),
       tasks_(session.loop()) {
   // Rooms often start together, and one with a press must not queue behind every first base.
   object_sender_.pacer().spread(slowest_rate(session_));
@@ -113,6 +112,15 @@ void Streams::suspect(const os::Address& address) {
   if (Stream* stream = find(address)) stream->suspect();
 }
 
+void Streams::leave_until(Stream& stream, os::Time time) {
+  moves_.choose_to_leave(stream);
+  stream.leave_until(time);
+}
+
+std::set<std::string> Streams::sound_machines() const {
+  return machines_that(std::bind_front(&Streams::is_sound, this));
+}
+
 Stream* Streams::find(const os::Address& address) {
   const auto found = std::ranges::find(
       streams_, address, [](const Stream& stream) { return stream.recorder().address(); });
@@ -131,30 +139,34 @@ os::Task<> Streams::manage() {
       established_ = machines_that(has_it).size() >= session_.options.copies;
     }
     if (established_ || session_.ended) object_sender_.pacer().hurry();
-    suspect_laggards();
+    review();
     retire_surplus();
-    while (machines_that(is_sound).size() < session_.options.copies) {
+    while (sound_machines().size() < session_.options.copies) {
       if (add_from(pool_.healthy())) continue;
       if (!std::exchange(searching_, true)) tasks_.spawn(search());
       break;
     }
+    // Or they would be admitted for asking again.
+    if (sound_machines().size() >= session_.options.copies)
+      streams_.remove_if(Moves::was_turned_away);
     co_await changed_.wait_for(kCheckInterval);
   }
 }
 
-// Lateness counts only when another stream keeps up. Otherwise this machine's own link is the
-// likely cause, and one more upload would make it worse.
-void Streams::suspect_laggards() {
+void Streams::review() {
   const int surplus = static_cast<int>(streams_.size()) - static_cast<int>(session_.options.copies);
   const bool is_first = object_sender_.pacer().spreading();
   const int tolerance = (is_first ? kToleranceOfFirstBase : 1) + std::max(0, surplus);
   os::Time now = session_.now();
   if (is_first) now -= protocol::longest_pause(session_.info.world_bytes());
-  const auto late = [&](const Stream& stream) { return now >= stream.due(tolerance); };
-  const bool one_keeps_up = std::ranges::any_of(
-      streams_, [&](const Stream& stream) { return stream.current() && !late(stream); });
-  for (Stream& stream : streams_) {
-    if (one_keeps_up && !object_sender_.pacer().link_is_narrow() && late(stream)) stream.suspect();
+  const auto is_late = [&](const Stream& stream) {
+    if (stream.sent_at() == os::kNever) return false;
+    const os::Duration least = stream.due(tolerance) - stream.sent_at();
+    return now >=
+           stream.sent_at() + session_.host.detector.patience(stream.recorder().address(), least);
+  };
+  moves_.review(is_late, !object_sender_.pacer().link_is_narrow());
+  for (const Stream& stream : streams_) {
     if (stream.troubled()) pool_.note_trouble(stream.recorder().address());
   }
 }
@@ -176,7 +188,7 @@ void Streams::retire_surplus() {
 
 // Adds the first recorder that is on a new machine, and in a new zone if there is one.
 bool Streams::add_from(const std::vector<RecorderInfo>& recorders) {
-  const std::set<std::string> machines = machines_that(is_sound);
+  const std::set<std::string> machines = sound_machines();
   protocol::Spread sound;
   std::set<std::string> zones;
   for (const Stream& stream : streams_) {
@@ -226,7 +238,7 @@ os::Task<> Streams::search() {
   known.insert(known.end(), doubtful.begin(), doubtful.end());
   if (!doubtful.empty()) co_await pool_.more(known);
   std::ranges::shuffle(doubtful, session_.host.random);
-  if (machines_that(is_sound).size() < session_.options.copies && !add_from(pool_.healthy()))
+  if (sound_machines().size() < session_.options.copies && !add_from(pool_.healthy()))
     add_from(doubtful);
   changed_.notify();
   co_await os::sleep(session_.loop(), kSearchInterval);

@@ -3,12 +3,12 @@
 #include <list>
 #include <vector>
 
-#include "uplink/stream.hpp"
+#include "uplink/moves.hpp"
 
 namespace tickrec::uplink {
 
-// Keeps the session flowing to recorders on `copies` machines. When one fails or lags, another is
-// brought in beside it, without waiting to learn why. Whichever catches up first stays.
+// Keeps the session flowing to recorders on `copies` machines. When Moves gives one up, another is
+// brought in beside it. Whichever catches up first stays.
 class Streams {
  public:
   Streams(LiveSession& session, History& history, RecorderPool& pool,
@@ -33,7 +33,12 @@ class Streams {
   bool tight() const;
   // For a hold, best first.
   std::vector<RecorderInfo> candidates() const;
+  // Holds pass it over until it has caught up. That alone does not move the room.
   void suspect(const os::Address& address);
+  // Whether the room may now leave a recorder that answers.
+  bool may_move() const { return moves_.may_choose_to_move(); }
+  // It counts as troubled until then, however well it keeps up.
+  void leave_until(Stream& stream, os::Time time);
   // It may be null, and is good until the caller next waits.
   Stream* find(const os::Address& address);
 
@@ -44,7 +49,9 @@ class Streams {
   std::set<std::string> machines_that(Predicate qualifies) const;
   bool has_copies(const Entry& entry, bool (Stream::*has)(const Entry&) const) const;
   os::Task<> manage();
-  void suspect_laggards();
+  bool is_sound(const Stream& stream) const { return !moves_.is_replaced(stream); }
+  std::set<std::string> sound_machines() const;
+  void review();
   void retire_surplus();
   bool add_from(const std::vector<RecorderInfo>& recorders);
   bool make_room();
@@ -56,6 +63,7 @@ class Streams {
   protocol::ObjectSender& object_sender_;
   os::Signal changed_;
   std::list<Stream> streams_;  // Oldest first.
+  Moves moves_;
   os::Time next_rotation_;
   bool established_ = false;
   bool searching_ = false;

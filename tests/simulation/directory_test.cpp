@@ -8,6 +8,7 @@
 #include "gateway/fake_inventories.hpp"
 #include "protocol/hold_maker.hpp"
 #include "protocol/recent_tombstones.hpp"
+#include "recorder/directory/roster.hpp"
 #include "simulation/studio.hpp"
 
 namespace tickrec::simulation {
@@ -471,12 +472,18 @@ class Placing : public WithoutGateways {
     const os::Address& seed = addresses[random().below(addresses.size())];
     const auto placed = co_await protocol::call(desk.host(), seed, place, 10s);
     std::set<std::string> zones;
-    for (int i = 0; i < 3; ++i) {
+    int taken = 0;
+    for (int i = 0; i < placed.recorders_size() && taken < 3; ++i) {
       const protocol::RecorderInfo& recorder = placed.recorders(i);
+      auto reply =
+          co_await os::attempt(protocol::call(desk.host(), recorder.address(), store, 10s));
+      if (!reply && !protocol::is_busy(reply.error())) throw Error(reply.error());
+      ++(reply ? taken : turned_away);
+      if (!reply) continue;
       zones.insert(recorder.zone());
       ++streams[recorder.address()][map];
-      co_await protocol::call(desk.host(), recorder.address(), store, 10s);
     }
+    EXPECT_EQ(taken, 3);
     EXPECT_EQ(zones.size(), std::max(studio->shape.zones, 1U));
   }
 
@@ -490,12 +497,14 @@ class Placing : public WithoutGateways {
       stored += by_map.size();
     }
     RecordProperty("busiest", static_cast<int>(busiest));
+    RecordProperty("turned_away", turned_away);
     RecordProperty("maps_stored", static_cast<int>(stored));
     RecordProperty("most_peers", static_cast<int>(most_peers()));
     return {busiest, stored};
   }
 
   std::map<os::Address, std::map<std::string, unsigned>> streams;
+  int turned_away = 0;
 };
 
 // The average is 12 streams. Chance would give 23 on the busiest, and store 10,400 maps.
@@ -520,6 +529,55 @@ TEST_F(Placing, ARestartedRoomFindsItsMapThoughThoseRecordersAreALittleBusier) {
   }
   open_rooms(1, 1);
   EXPECT_EQ(streams.size(), 3U);
+}
+
+// The average is 12 streams.
+TEST_F(Placing, RoomsDoNotCrowdWhenHopsTimeOut) {
+  start({.recorder_machines = 300});
+  // Only the way to a map's first place is quick, so its busy answer is the best that there is.
+  std::set<uint64_t> first_places;
+  for (const char* map : {"1 map0", "1 map1", "1 map2"}) first_places.insert(recorder::key_of(map));
+  for (auto& [address, receive] : universe.wires.receivers) {
+    receive = [inner = receive, first_places](const sim::Wires::Request& call, auto respond) {
+      const auto near = protocol::request_in<protocol::PlaceNear>(call.payload);
+      if (!near || first_places.contains(near->route().key())) inner(call, respond);
+    };
+  }
+  open_rooms(1200, 3);
+  EXPECT_LE(busiest_and_maps_stored().first, 32U);
+}
+
+// The average of the others is 20 streams.
+TEST_F(Placing, RoomsDoNotCrowdWhenTwoRecordersInFiveRefuseData) {
+  start({.recorder_machines = 100});
+  for (size_t i = 0; i < 40; ++i) {
+    protocol::Drain drain;
+    drain.set_recorder(addresses[i]);
+    drain.set_change(protocol::Drain::START);
+    ask(studio->gateway_addresses[0], drain);
+  }
+  universe.run_for(1min);
+  universe.wires.usual_delay = 100ms;
+  open_rooms(400, 4);
+  EXPECT_LE(busiest_and_maps_stored().first, 40U);
+}
+
+TEST_F(Placing, ACrowdedRecorderTurnsNewRoomsAwayUnlessTheyHaveNowhereElse) {
+  start({.recorder_machines = 100});
+  std::vector<protocol::Store> rooms(33);
+  const auto stream = [&](const protocol::Store& store) {
+    return desk.run(os::attempt(protocol::call(desk.host(), addresses[0], store, 1s)));
+  };
+  for (protocol::Store& store : rooms) {
+    *store.mutable_session() = gateway::testing::fake_session(random());
+    store.mutable_session()->set_id(protocol::new_session_id("desk", random()).bytes());
+    ASSERT_TRUE(&store == &rooms.back() || stream(store));
+  }
+  EXPECT_TRUE(protocol::is_busy(stream(rooms.back()).error()));
+  EXPECT_TRUE(stream(rooms.front()));
+  EXPECT_EQ(desk.host().detector.condition(addresses[0]).load, 100);
+  universe.run_for(2s);
+  EXPECT_TRUE(stream(rooms.back()));
 }
 
 TEST_F(Placing, OneMapSpreadsOverTheFleet) {

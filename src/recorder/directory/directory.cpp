@@ -220,6 +220,12 @@ os::Task<bool> Directory::hears_half() {
   co_return found.answered() >= protocol::silent_in(found, copies_);
 }
 
+bool Directory::needs_admission(const protocol::Store& request) const {
+  if (!stream_limit_.may_be_reached() || request.repair() || request.ended()) return false;
+  const SessionId session(request.session().id());
+  return !streams_.contains(session) && store_.history.find(session) == nullptr;
+}
+
 void Directory::note_stream(const protocol::Store& request) {
   if (request.repair()) return;
   const SessionId session(request.session().id());

@@ -4,6 +4,7 @@
 #include "recorder/directory/announcer.hpp"
 #include "recorder/directory/delegates.hpp"
 #include "recorder/directory/placer.hpp"
+#include "recorder/directory/stream_limit.hpp"
 #include "recorder/directory/surveyor.hpp"
 #include "recorder/store/options.hpp"
 
@@ -68,6 +69,9 @@ class Directory {
   Delegates& delegates() { return delegates_; }
   std::set<std::string> zones() const { return roster_.zones(); }
 
+  // Whether this would begin a stream that needs stream_limit().admit().
+  bool needs_admission(const protocol::Store& request) const;
+  StreamLimit& stream_limit() { return stream_limit_; }
   // A room has sent this. Call it for each Store.
   void note_stream(const protocol::Store& request);
   bool is_streaming(const SessionId& session) const;
@@ -99,6 +103,7 @@ class Directory {
   Announcer announcer_;
   Surveyor surveyor_;
   Placer placer_;
+  StreamLimit stream_limit_{host_.loop, overlay_, placer_, [this] { return streams_.size(); }};
   Delegates delegates_;
   os::Scope tasks_;
 };

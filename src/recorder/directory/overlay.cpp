@@ -84,17 +84,6 @@ void Overlay::doubt(const os::Address& address) {
   if (link != nullptr && !link->silent) call(*link);
 }
 
-double Overlay::average_load() {
-  double streams = 0;
-  unsigned heard = 0;
-  for (const auto& [distance, link] : links()) {
-    if (link.silent || !link.streams) continue;
-    streams += *link.streams;
-    ++heard;
-  }
-  return streams / std::max(heard, 1U);
-}
-
 std::optional<os::Address> Overlay::next_hop(Key key, const std::set<os::Address>& avoid) {
   for (auto link = links().upper_bound(key - roster_.own_key()); link != links_.begin();) {
     --link;

@@ -44,8 +44,6 @@ class Overlay {
   const os::Address& contact() const { return contact_; }
   // After a call has failed. That may be the fault of a later hop, so the link is tested first.
   void doubt(const os::Address& address);
-  // Of streams, as the links last said.
-  double average_load();
 
   // The link that is closest to `key` and not past it. Nothing, if this recorder owns the key.
   std::optional<os::Address> next_hop(Key key, const std::set<os::Address>& avoid = {});

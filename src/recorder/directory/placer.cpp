@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 
 #include "protocol/findings.hpp"
 #include "protocol/recorder_choice.hpp"
@@ -22,10 +23,15 @@ constexpr unsigned kSteadyPlaces = 4;
 // Beyond the places that it takes to reach the whole ring, in case those were unlucky. The last
 // takes a room however busy it is, so it must seldom be reached.
 constexpr unsigned kExtraPlaces = 9;
-constexpr std::chrono::milliseconds kTimeForPlace = 1s;
-constexpr os::Duration kTimeForAll = 3s;
+constexpr std::chrono::milliseconds kTimeForPlace = 500ms;
+// Well within the time that a room waits. When hops time out, more of them would only add to that.
+constexpr os::Duration kTimeForAll = 900ms;
 // A load this fresh is used again. Others place rooms there too, so an older one makes hot spots.
 constexpr os::Duration kLoadLife = 20ms;
+// For spares, which nobody is sent to yet, and for what is usual.
+constexpr os::Duration kRoughLoadLife = 5s;
+constexpr size_t kSampledLinks = 4;
+constexpr os::Duration kSampleLife = 1s;
 constexpr os::Duration kLoadTimeout = 1s;
 constexpr os::Duration kLoadPatience = 200ms;
 // By then a room that was sent to a recorder shows in its load, or has gone elsewhere.
@@ -45,6 +51,10 @@ constexpr os::Duration kWaitForZones = 6s;
 constexpr int kTriedBeforeSurvey = 12;
 constexpr std::chrono::milliseconds kSurveyTime = 500ms;
 constexpr os::Duration kSurveyLife = 3s;
+
+auto worth(const PlaceNear::Reply& of) {
+  return std::tuple(of.good(), of.with_room(), of.recorders_size(), of.all_heard());
+}
 
 }  // namespace
 
@@ -77,10 +87,12 @@ os::Task<Place::Reply> Placer::place(Place request) {
     *near.mutable_place() = request;
     near.set_however_busy(overlay_.is_small() || tried + 1 == places);
     PlaceNear::Reply reply = co_await place_near(std::move(near));
-    const auto worth = [](const PlaceNear::Reply& of) {
-      return std::tuple(of.good(), of.with_room(), of.recorders_size(), of.all_heard());
-    };
     if (worth(reply) > worth(best)) best = std::move(reply);
+  }
+  // Every room of the map would get the same busy answer, and nobody would count them there.
+  if (!best.good() && !overlay_.is_small()) {
+    PlaceNear::Reply afar = co_await place_among(draw_afar(request), request, true);
+    if (worth(afar) >= worth(best)) best = std::move(afar);
   }
   // A recorder that is cut off leaves the answer to another.
   const size_t needed = request.avoid().empty() ? copies_ : 1;
@@ -130,32 +142,84 @@ os::Task<PlaceNear::Reply> Placer::place_near(PlaceNear request) {
   return overlay_.route<PlaceNear>(std::move(request), std::bind_front(&Placer::place_here, this));
 }
 
-// From this recorder on, the same number of machines from each zone. Every room needs each zone, so
-// one that was alone in its zone for a stretch of the ring would get all the rooms of that stretch.
-std::vector<os::Address> Placer::nearby(const Place& request) const {
+// The first of `members`, with the same number of machines from each zone. Every room needs each
+// zone, so one that was alone in its zone for a stretch of the ring would get all the rooms of that
+// stretch. Those that have said that they take nothing are asked too, but do not count.
+std::vector<os::Address> Placer::first_few(const std::vector<const protocol::Member*>& members,
+                                           const Place& request) const {
   const size_t zones = std::max<size_t>(roster_.zones().size(), 1);
   const size_t from_each_zone = (kNearbyMachines + zones - 1) / zones;
   std::vector<os::Address> addresses;
   std::map<std::string_view, std::set<std::string_view>> machines;  // By zone.
-  for (const auto& [distance, member] : roster_.ring()) {
-    const protocol::RecorderInfo& recorder = member.recorder();
+  for (const protocol::Member* member : members) {
+    const protocol::RecorderInfo& recorder = member->recorder();
     if (protocol::avoids(request, recorder)) continue;
     const bool has_enough = machines[recorder.zone()].size() >= from_each_zone ||
                             addresses.size() >= 2 * kNearbyMachines;
     if (has_enough && !overlay_.is_small()) continue;
     addresses.push_back(recorder.address());
-    machines[recorder.zone()].insert(recorder.machine());
+    if (!member->draining()) machines[recorder.zone()].insert(recorder.machine());
   }
   return addresses;
 }
 
-os::Task<> Placer::learn_loads(std::vector<os::Address> addresses) {
+std::vector<os::Address> Placer::nearby(const Place& request) const {
+  std::vector<const protocol::Member*> members;
+  for (const auto& [distance, member] : roster_.ring()) members.push_back(&member);
+  return first_few(members, request);
+}
+
+// From all over the ring. Links come first, since their connections are open.
+std::vector<os::Address> Placer::draw_afar(const Place& request) {
+  std::vector<const protocol::Member*> members;
+  for (const auto& [distance, member] : roster_.ring()) {
+    if (!member.draining() && !overlay_.is_silent(member.recorder().address()))
+      members.push_back(&member);
+  }
+  std::ranges::shuffle(members, host_.random);
+  std::ranges::stable_partition(members, [&](const protocol::Member* member) {
+    return overlay_.links().contains(roster_.distance_to(member->recorder().address()));
+  });
+  return first_few(members, request);
+}
+
+double Placer::usual_streams() {
+  double streams = 0;
+  unsigned heard = 0;
+  for (const auto& [distance, link] : overlay_.links()) {
+    if (link.silent || !link.streams || roster_.ring().at(distance).draining()) continue;
+    streams += *link.streams;
+    ++heard;
+  }
+  return streams / std::max(heard, 1U);
+}
+
+// The farthest links, since a crowd here is likely to be at the nearest too.
+os::Task<double> Placer::sample_usual_streams() {
+  std::vector<os::Address> sample;
+  for (const auto& [distance, link] : overlay_.links() | std::views::reverse) {
+    if (sample.size() < kSampledLinks && !link.silent && !roster_.ring().at(distance).draining())
+      sample.push_back(link.address);
+  }
+  co_await learn_loads(sample, kSampleLife);
+  double streams = 0;
+  unsigned heard = 0;
+  for (const os::Address& address : sample) {
+    const std::optional<Load>& load = nearby_[address].load;
+    if (!load || load->closed()) continue;
+    streams += load->streams_size();
+    ++heard;
+  }
+  co_return heard > 0 ? streams / heard : usual_streams();
+}
+
+os::Task<> Placer::learn_loads(std::vector<os::Address> addresses, os::Duration life) {
   const os::Time now = host_.loop.now();
   std::erase_if(nearby_,
                 [&](const auto& entry) { return entry.second.asked < now - 2 * kArrivalTime; });
   for (const os::Address& address : addresses) {
     Nearby& other = nearby_[address];
-    if (other.asking || other.asked > now - kLoadLife) continue;
+    if (other.asking || other.asked > now - life) continue;
     other.asking = true;
     other.asked = now;
     tasks_.spawn(ask(address));
@@ -183,9 +247,13 @@ os::Task<> Placer::ask(os::Address address) {
 }
 
 os::Task<PlaceNear::Reply> Placer::place_here(PlaceNear request) {
-  const Place& room = request.place();
-  const std::vector<os::Address> addresses = nearby(room);
-  co_await learn_loads(addresses);
+  co_return co_await place_among(nearby(request.place()), request.place(), request.however_busy());
+}
+
+os::Task<PlaceNear::Reply> Placer::place_among(std::vector<os::Address> addresses,
+                                               const Place& room, bool however_busy) {
+  const bool is_urgent = !room.spares() || !room.avoid().empty() || overlay_.is_small();
+  co_await learn_loads(addresses, is_urgent ? kLoadLife : kRoughLoadLife);
 
   const os::Time now = host_.loop.now();
   const uint64_t map = key_of(room.map());
@@ -212,8 +280,8 @@ os::Task<PlaceNear::Reply> Placer::place_here(PlaceNear request) {
     for (const auto& [session, sent] : other.sent) offer.add_stream(sent.first == map);
   }
 
-  const double busy = std::max(kBusyStreams, kBusyFactor * overlay_.average_load());
-  if (!request.however_busy()) {
+  if (!however_busy) {
+    const double busy = std::max(kBusyStreams, kBusyFactor * usual_streams());
     for (protocol::RecorderOffer& offer : offers) {
       const size_t on_their_way = nearby_[offer.recorder->address()].sent.size();
       offer.busy = offer.streams + kOtherPlacers * on_their_way >= busy;

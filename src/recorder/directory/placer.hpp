@@ -12,7 +12,8 @@ namespace tickrec::recorder {
 // Rooms on one map share most of their chunks, and a recorder stores equal chunks once. So each map
 // has its own list of places on the ring. The recorder at such a place asks the next few for their
 // load, and chooses among them. If they are busy or full, the room goes on down the
-// list. journal/directory.md compares the alternatives.
+// list. If that takes too long, it goes to the least loaded of a few from all over the ring.
+// journal/directory.md compares the alternatives.
 class Placer {
  public:
   using Load = protocol::GetLoad::Reply;
@@ -36,6 +37,11 @@ class Placer {
   os::Task<protocol::Place::Reply> place(protocol::Place request);
   os::Task<protocol::PlaceNear::Reply> place_near(protocol::PlaceNear request);
 
+  // Of the recorders that take rooms, by gossip that may be a minute old.
+  double usual_streams();
+  // The same, as a few of them say now.
+  os::Task<double> sample_usual_streams();
+
  private:
   // What is known of a nearby recorder.
   struct Nearby {
@@ -47,12 +53,17 @@ class Placer {
   };
 
   void require_roster() const;
+  std::vector<os::Address> first_few(const std::vector<const protocol::Member*>& members,
+                                     const protocol::Place& request) const;
   std::vector<os::Address> nearby(const protocol::Place& request) const;
+  std::vector<os::Address> draw_afar(const protocol::Place& request);
   os::Task<std::vector<protocol::RecorderInfo>> find_roomiest(protocol::Place request);
   os::Task<> survey_room();
-  os::Task<> learn_loads(std::vector<os::Address> addresses);
+  os::Task<> learn_loads(std::vector<os::Address> addresses, os::Duration life);
   os::Task<> ask(os::Address address);
   os::Task<protocol::PlaceNear::Reply> place_here(protocol::PlaceNear request);
+  os::Task<protocol::PlaceNear::Reply> place_among(std::vector<os::Address> addresses,
+                                                   const protocol::Place& room, bool however_busy);
 
   os::Host& host_;
   const Roster& roster_;

@@ -148,6 +148,7 @@ Place Segment::append(EntryKind kind, Parts parts) {
     throw;
   }
 
+  folder_.health.syncs().note_written(entry.size());
   Place place = add_slot(size_, entry.size());
   if (has_objects()) table_.push_back({id_of_object(entry), place.offset, place.bytes});
   size_ = place.end();

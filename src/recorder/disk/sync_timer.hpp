@@ -9,12 +9,15 @@
 namespace tickrec::recorder {
 
 // Times a disk's syncs, and tells one that has become slow from one that has had a hiccup.
+// Neither a wait for a core nor the time to write what it was just given counts: a busy recorder
+// does not have a slow disk (rule 40).
 class SyncTimer {
  public:
   explicit SyncTimer(os::Loop& loop) : loop_(loop), doubted_(loop) {}
 
   // Syncs `file`, which must outlive the task.
   os::Task<> sync(os::File& file);
+  void note_written(uint64_t bytes);
   protocol::DiskSpeed speed() const;
   bool is_slow() const { return loop_.now() < slow_until_; }
   // The last sync was slow, and it takes more to tell why.
@@ -23,10 +26,11 @@ class SyncTimer {
 
  private:
   class Running;
-  void note_sync(os::Time began);
+  void note_sync(os::Time began, os::Duration took);
 
   os::Loop& loop_;
-  std::multiset<os::Time> running_since_;
+  std::multiset<os::Time> running_since_;      // Less the time for their writes.
+  os::Time writes_done_at_ = os::Time::min();  // By a disk that is only just quick enough.
   os::Duration last_took_{};
   // Slow syncs that came one after another, with no quick one among them.
   unsigned slow_in_a_row_ = 0;

@@ -1,0 +1,46 @@
+#include "recorder/directory/stream_limit.hpp"
+
+#include <algorithm>
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Well past the streams at which placers call a recorder busy.
+constexpr double kFewestAdmitted = 32;
+constexpr double kTimesTheUsual = 2;
+// A room with another recorder to try has left long before.
+constexpr os::Duration kInsistence = 2s;
+constexpr os::Duration kRefusalMemory = 20s;
+constexpr size_t kMostRemembered = 4096;
+constexpr os::Duration kUsualLife = 1s;
+
+double limit_for(double usual) { return std::max(kFewestAdmitted, kTimesTheUsual * usual); }
+
+}  // namespace
+
+// In a small fleet every placer sees every load, and there may be no other recorder.
+bool StreamLimit::may_be_reached() const {
+  return count_streams_() >= kFewestAdmitted && !overlay_.is_small();
+}
+
+os::Task<> StreamLimit::admit(SessionId session) {
+  const double usual = co_await placer_.sample_usual_streams();
+  if (count_streams_() < limit_for(usual)) co_return;
+  const os::Time now = loop_.now();
+  std::erase_if(turned_away_, [&](const auto& old) { return now > old.second + kRefusalMemory; });
+  if (turned_away_.size() >= kMostRemembered) turned_away_.erase(turned_away_.begin());
+  if (now < turned_away_.try_emplace(session, now).first->second + kInsistence)
+    protocol::fail_busy("other rooms");
+}
+
+uint8_t StreamLimit::percent_used() {
+  if (loop_.now() > usual_at_ + kUsualLife) {
+    usual_ = placer_.usual_streams();
+    usual_at_ = loop_.now();
+  }
+  return static_cast<uint8_t>(std::min(100 * count_streams_() / limit_for(usual_), 100.0));
+}
+
+}  // namespace tickrec::recorder
