@@ -79,8 +79,9 @@ os::Task<> Founder::consider_founding(std::vector<os::Address> founders) {
   if (poll.must_wait || ledger::is_newer(client_.keepers(), known) || known.established() ||
       std::cmp_less(poll.machines.size(), ledger::fewest_keepers(copies_)) ||
       !is_its_turn(rivals) ||
-      (poll.silent > 0 && (waited < kPatience || poll.silent >= poll.addresses.size())) ||
-      (!witnesses.are_all_named && waited < kPatience) ||
+      (poll.silent > 0 &&
+       (waited < kPatience + turn_among(rivals) || poll.silent >= poll.addresses.size())) ||
+      (!witnesses.are_all_named && waited < kPatience + turn_among(rivals)) ||
       (poll.addresses.size() == 1 && waited < kTimeAlone))
     co_return;
   co_await keeper_.found();
@@ -99,9 +100,20 @@ os::Task<> Founder::tell_a_few(std::vector<os::Address> founders) {
   others.resize(std::min(others.size(), kMostAskedAtOnce - founders.size()));
   std::set<os::Address> told(founders.begin(), founders.end());
   told.insert(others.begin(), others.end());
-  Poll ignored;
+  co_await tell(std::move(told));
+}
+
+os::Task<> Founder::tell_all() {
+  const std::vector<os::Address> all = others_.recorders();
+  return tell({all.begin(), all.end()});
+}
+
+os::Task<> Founder::tell(std::set<os::Address> recorders) {
+  Poll poll;
+  *poll.question.mutable_known() = keeper_.whereabouts();
+  poll.asked.insert(self_.address());
   const std::set<os::Address> no_witnesses;
-  co_await ask(std::move(told), no_witnesses, ignored);
+  co_await ask(std::move(recorders), no_witnesses, poll);
 }
 
 os::Task<Founder::Witnesses> Founder::find_witnesses() {
@@ -129,8 +141,6 @@ os::Task<Founder::Witnesses> Founder::find_witnesses() {
   co_return witnesses;
 }
 
-os::Task<> Founder::tell_all() { co_await ask_all({}); }
-
 // While one witness is silent, the others' word is of no use.
 os::Task<Founder::Poll> Founder::ask_all(std::set<os::Address> witnesses) {
   Poll poll;
@@ -148,15 +158,13 @@ os::Task<Founder::Poll> Founder::ask_all(std::set<os::Address> witnesses) {
 
 os::Task<> Founder::ask(std::set<os::Address> recorders, const std::set<os::Address>& witnesses,
                         Poll& poll) {
-  FindLedger question;
-  *question.mutable_known() = keeper_.whereabouts();
-  question.set_would_found(true);
+  poll.question.set_would_found(true);
   os::Group<os::Address, FindLedger::Reply> calls(host_.loop);
   for (auto next = recorders.begin();;) {
     for (; next != recorders.end() && calls.pending() < kMostAskedAtOnce; ++next) {
       const os::Duration time = witnesses.contains(*next) ? kTimeForWitness : ledger::kAnswerTime;
       if (poll.asked.insert(*next).second)
-        calls.add(*next, protocol::call(host_, *next, question, time));
+        calls.add(*next, protocol::call(host_, *next, poll.question, time));
     }
     auto finished = co_await calls.next();
     if (!finished) co_return;

@@ -32,6 +32,8 @@ class Founder {
 
  private:
   struct Poll {
+    // Only a founder names its ledger in it, or all that others poll would rush to join.
+    ledger::FindLedger question;
     std::set<std::string> machines;  // These two are of those that answered, and this recorder.
     std::set<os::Address> addresses;
     std::set<os::Address> witnesses;  // Those of `addresses`.
@@ -48,6 +50,7 @@ class Founder {
   os::Task<> run();
   os::Task<> consider_founding(std::vector<os::Address> founders);
   os::Task<> tell_a_few(std::vector<os::Address> founders);
+  os::Task<> tell(std::set<os::Address> recorders);
   os::Task<Witnesses> find_witnesses();
   os::Task<Poll> ask_all(std::set<os::Address> witnesses);
   os::Task<> ask(std::set<os::Address> recorders, const std::set<os::Address>& witnesses,
