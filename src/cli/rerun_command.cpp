@@ -27,6 +27,13 @@ void ask_whether_to_trust() {
   if (!std::getline(std::cin, answer) || answer != "yes") fail(Cause::kRefused, "nothing was run");
 }
 
+// A verdict on a provisional mark stands if the ledger changes none of this.
+auto scope_of(const rerun::Recording& recording) {
+  const std::optional<format::MarkWindow> window = format::window_of(recording.holds());
+  return std::pair(window ? std::optional(window->steps) : std::nullopt,
+                   recording.window_gaps().clauses());
+}
+
 struct Rerun {
   Target target;
   Placement placement;
@@ -153,6 +160,20 @@ struct Rerun {
     fail_errno("start " + printable(server[0]));
   }
 
+  rerun::Summary play_on(rerun::Workers* workers, Context& context, rerun::Recording& recording,
+                         const rerun::StageTimes& stage_times) const {
+    rerun::Trial trial = target.trial(recording, build, check);
+    trial.finish_original = trial.check || hashes || full_hash;
+    if (trial.patched) trial.cache = cache_folder(context);
+    trial.confirms = true;
+    trial.stage_times = stage_times;
+    trial.list_hashes = hashes;
+    trial.hash_from_scratch = full_hash;
+    trial.jobs = job_count(placement.jobs);
+    std::optional<rerun::Summary> summary = run_on(workers, recording, trial);
+    return summary ? *std::move(summary) : summarize(rerun::run_trial(recording, trial));
+  }
+
   Exit run(Context& context) const {
     if (!serve && !take_over && !server.empty()) {
       fail(Cause::kInvalid,
@@ -170,18 +191,29 @@ struct Rerun {
       fail(Cause::kInvalid, "a server runs here, so leave out --workers");
     const rerun::StageTimes stage_times = rerun::StageTimes::since_process_start();
     const auto workers = placement.find_workers(context, target);
-    const auto recording = target.open(context);
-    rerun::Trial trial = target.trial(*recording, build, check);
-    if (!server.empty()) return become_server(context, *recording, std::move(trial));
-    trial.finish_original = trial.check || hashes || full_hash;
-    if (trial.patched) trial.cache = cache_folder(context);
-    trial.confirms = true;
-    trial.stage_times = stage_times;
-    trial.list_hashes = hashes;
-    trial.hash_from_scratch = full_hash;
-    trial.jobs = job_count(placement.jobs);
-    std::optional<rerun::Summary> summary = run_on(workers.get(), *recording, trial);
-    if (!summary) summary = summarize(rerun::run_trial(*recording, trial));
+    const bool shows_at_once = !server.empty() || target.game_output;
+    std::unique_ptr<rerun::Recording> recording =
+        shows_at_once ? target.open(context) : target.find(context);
+    if (!server.empty())
+      return become_server(context, *recording, target.trial(*recording, build, check));
+    const auto play = [&] { return play_on(workers.get(), context, *recording, stage_times); };
+    std::optional<rerun::Summary> summary;
+    if (recording->is_provisional()) {
+      const auto found = scope_of(*recording);
+      std::exception_ptr failure;
+      try {
+        summary = play();
+      } catch (const Error&) {
+        failure = std::current_exception();
+      }
+      recording = confirm(context, *recording);
+      if (scope_of(*recording) != found) {
+        summary.reset();
+      } else if (failure) {
+        std::rethrow_exception(failure);
+      }
+    }
+    if (!summary) summary = play();
     print(context, *summary);
     return exit_for(summary->conclusion);
   }

@@ -26,6 +26,17 @@ void warn_of_obstacle(const rerun::Recording& recording) {
   }
 }
 
+void warn_of_doubts(Context& context, const rerun::Recording& recording) {
+  const rerun::Gaps gaps = recording.window_gaps();
+  for (const std::string& gap : gaps.clauses())
+    fmt::print(stderr, "This may be incomplete: {}.\n", gap);
+  context.ledger_confirmed = !recording.is_unconfirmed();
+  if (recording.is_unconfirmed())
+    fmt::print(stderr,
+               "The ledger did not answer, so this mark may have been released or widened.\n");
+  warn_of_obstacle(recording);
+}
+
 void declare_name(Target& target, Arguments& arguments) {
   arguments.required("TARGET", target.name, "A mark's id, a session's id, or a .tickrec file");
 }
@@ -67,6 +78,17 @@ void Target::declare_all_but_name(Arguments& arguments) {
 }
 
 std::unique_ptr<rerun::Recording> Target::open(Context& context) const {
+  std::unique_ptr<rerun::Recording> recording = find(context);
+  return recording->is_provisional() ? confirm(context, *recording) : std::move(recording);
+}
+
+std::unique_ptr<rerun::Recording> confirm(Context& context, const rerun::Recording& found) {
+  auto recording = dynamic_cast<const rerun::ClusterRecording&>(found).confirmed();
+  warn_of_doubts(context, *recording);
+  return recording;
+}
+
+std::unique_ptr<rerun::Recording> Target::find(Context& context) const {
   keep_freed_buffers();
   if (!is_hex(name) && std::filesystem::is_directory(name))
     fail(Cause::kInvalid, "{} is a folder; name one file in it, or use 'tickrec batch'",
@@ -80,15 +102,8 @@ std::unique_ptr<rerun::Recording> Target::open(Context& context) const {
     fail(Cause::kInvalid, "--mark is only for a file; give the mark's id alone");
   const rerun::Cluster cluster = cluster_of(context);
   if (!names_session(context, name)) {
-    rerun::Gaps gaps;
-    auto recording = rerun::ClusterRecording::of_mark(cluster, name, gaps);
-    for (const std::string& gap : gaps.clauses())
-      fmt::print(stderr, "This may be incomplete: {}.\n", gap);
-    context.ledger_confirmed = !recording->is_unconfirmed();
-    if (recording->is_unconfirmed())
-      fmt::print(stderr,
-                 "The ledger did not answer, so this mark may have been released or widened.\n");
-    warn_of_obstacle(*recording);
+    auto recording = rerun::ClusterRecording::of_found_mark(cluster, name);
+    if (!recording->is_provisional()) warn_of_doubts(context, *recording);
     return recording;
   }
   const std::optional<uint64_t> last = choice.step ? choice.step : choice.to;

@@ -27,11 +27,17 @@ struct Target {
   void declare_all_but_name(Arguments& arguments);
 
   std::unique_ptr<rerun::Recording> open(Context& context) const;
+  // The same, but it waits for no ledger. If the result is_provisional(), confirm() it before any
+  // verdict.
+  std::unique_ptr<rerun::Recording> find(Context& context) const;
   rerun::PlayerOptions player() const;
   // With the steps, the player and progress filled in. Empty paths are left out.
   rerun::Trial trial(rerun::Recording& recording, const std::string& build_path,
                      const std::string& check_path) const;
 };
+
+// What Target::open() would have given in place of `found`.
+std::unique_ptr<rerun::Recording> confirm(Context& context, const rerun::Recording& found);
 
 void declare_patch_options(Arguments& arguments, std::vector<std::string>& ignored_paths,
                            bool& afresh);

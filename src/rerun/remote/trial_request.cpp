@@ -79,6 +79,7 @@ TrialRequest request_for(const ClusterRecording& recording, const Trial& trial) 
     // In one order, so that two callers' requests are equal whichever holder answered first.
     protocol::LocateMark::Reply located = recording.located();
     std::ranges::sort(*located.mutable_holders(), {}, &protocol::RecorderInfo::address);
+    located.clear_provisional();  // The caller sees to that.
     request.set_located_mark(located.SerializeAsString());
   }
   return request;

@@ -76,7 +76,7 @@ void Workers::leave_out_busy_machines(const ClusterRecording& recording) {
 std::optional<Summary> Workers::run(ClusterRecording& recording, const Trial& trial) {
   StageTimes times = trial.stage_times.value_or(StageTimes());
   times.end("locate");
-  *real_.run(finding_.next()).value().outcome;
+  if (auto finished = real_.run(finding_.next())) *finished->outcome;
   times.end("probe");
   if (listed_.empty()) return std::nullopt;
   leave_out_busy_machines(recording);

@@ -110,6 +110,19 @@ os::Task<protocol::DescribeMark::Reply> ask_until_confirmed(const Cluster& clust
   }
 }
 
+protocol::LocateMark request_for(const std::string& mark) {
+  protocol::LocateMark request;
+  request.set_mark(mark);
+  return request;
+}
+
+protocol::LocateMark::Reply with_a_holder(protocol::LocateMark::Reply reply,
+                                          std::string_view mark) {
+  if (reply.holds().empty())
+    fail(Cause::kUnavailable, "no holder of mark {} is in reach; see `tickrec status`", mark);
+  return reply;
+}
+
 std::string lack_of_window(StepRange steps) {
   return fmt::format("no copy of the window of {} is in reach", steps);
 }
@@ -182,14 +195,20 @@ std::unique_ptr<ClusterRecording> ClusterRecording::of_located(
   return recording;
 }
 
+std::unique_ptr<ClusterRecording> ClusterRecording::of_found_mark(const Cluster& cluster,
+                                                                  const std::string& mark) {
+  return of_located(
+      cluster, with_a_holder(cluster.real.run(cluster.directory.find(request_for(mark))), mark));
+}
+
+std::unique_ptr<ClusterRecording> ClusterRecording::confirmed() const {
+  auto reply = cluster_.real.run(cluster_.directory.confirm(located_mark_));
+  return of_located(cluster_, with_a_holder(std::move(reply), to_hex(mark()->id())));
+}
+
 void ClusterRecording::locate_mark(const std::string& mark) {
-  protocol::LocateMark request;
-  request.set_mark(mark);
-  auto reply = cluster_.real.run(cluster_.directory.locate(request));
-  if (reply.holds().empty()) {
-    fail(Cause::kUnavailable, "no holder of mark {} is in reach; see `tickrec status`", mark);
-  }
-  take_located(std::move(reply));
+  take_located(
+      with_a_holder(cluster_.real.run(cluster_.directory.locate(request_for(mark))), mark));
 }
 
 void ClusterRecording::take_located(protocol::LocateMark::Reply reply) {
@@ -270,7 +289,9 @@ void ClusterRecording::await_late_shortcut(os::Duration patience) {
       return add_hold(*held);
     if (listed.has_arriving()) return add_arriving_shortcut(listed.arriving());
     try {
-      locate_mark(to_hex(mark()->id()));
+      auto found = cluster_.real.run(cluster_.directory.find(request_for(to_hex(mark()->id()))));
+      found.set_provisional(is_provisional());
+      if (!found.holds().empty()) take_located(std::move(found));
     } catch (const Error&) {
       return;  // The window's hold is enough.
     }

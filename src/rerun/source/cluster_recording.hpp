@@ -39,6 +39,9 @@ class ClusterRecording : public Recording {
                                                    Gaps& gaps);
   static std::unique_ptr<ClusterRecording> of_session(const Cluster& cluster,
                                                       const std::string& session, StepRange steps);
+  // As of_mark(), but the result may be provisional, and its gaps are left in window_gaps().
+  static std::unique_ptr<ClusterRecording> of_found_mark(const Cluster& cluster,
+                                                         const std::string& mark);
   // As of_mark(), from another's located(), with no call.
   static std::unique_ptr<ClusterRecording> of_located(const Cluster& cluster,
                                                       protocol::LocateMark::Reply located);
@@ -65,6 +68,9 @@ class ClusterRecording : public Recording {
   void want_every_piece() override;
   unsigned silent_recorders() const override { return silent_recorders_; }
   bool is_unconfirmed() const override { return is_unconfirmed_; }
+  bool is_provisional() const override { return located_mark_.provisional(); }
+  // The mark as the ledger has it, whose window may be wider. Throws kNotFound if it was released.
+  std::unique_ptr<ClusterRecording> confirmed() const;
 
  private:
   void locate_mark(const std::string& mark);

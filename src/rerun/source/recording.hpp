@@ -76,6 +76,8 @@ class Recording {
   virtual unsigned silent_recorders() const { return 0; }
   // The ledger could not be reached, so its mark may have been released or widened.
   virtual bool is_unconfirmed() const { return false; }
+  // The ledger has yet to say so. It may be played, but gives no verdict (rule 38).
+  virtual bool is_provisional() const { return false; }
   // Every piece that is known so far, after a look for more of `steps`.
   const std::vector<format::Piece>& pieces_around(StepRange steps);
   const std::vector<format::Piece>& known_pieces() const { return pieces_; }
