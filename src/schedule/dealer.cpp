@@ -1,5 +1,6 @@
 #include "schedule/dealer.hpp"
 
+#include "base/log.hpp"
 #include "os/budget.hpp"
 
 namespace tickrec::schedule {
@@ -372,6 +373,10 @@ void Dealer::steer(const Table& table, const Plan& plan) {
       end = place + 1;
     }
     if (end == hand.next()) end = hand.first();
+    if (end != hand.end()) {
+      log::debug("play steered", "worker", hand.worker().address(), "next", hand.next(), "end", end,
+                 "share", hand.share(), "finish_s", plan.finish);
+    }
     hand.steer(end, work_of(hand.first(), end));
   }
 }
@@ -388,6 +393,8 @@ Dealer::Seat& Dealer::start(const WorkerLoad& worker, size_t first, size_t end, 
                     .is_an_offer = is_an_offer,
                     .age = host_.loop.now() - began_,
                     .play = job_.play ? job_.play(first, meant_end) : ""};
+  log::debug("play dealt", "worker", worker.address(), "first", first, "end", end, "is_an_offer",
+             is_an_offer, "share", share_of_a_new_job(worker));
   std::shared_ptr<void> counted = scout_.count(worker.address(), terms.work);
   return seats_.emplace_back(
       std::make_unique<Hand>(host_, query_, std::move(terms), began_ + choice_.timeout, changed_),

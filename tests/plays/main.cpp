@@ -44,6 +44,7 @@ int main(int count, char** words) {
   show("ordinary", {.length = 30s});
   show("ordinary-unharmed", {.length = 30s, .starved = 0, .frozen = 0});
   show("fifth-starved", {.length = 30s, .starved = 0.2});
+  show("all-overstate", {.length = 30s, .overstates = true});
   show("no-points", {.length = 30s, .without_points = 1});
   show("burst", {.length = 5s, .burst = 500});
   show("burst-unharmed", {.length = 5s, .burst = 500, .starved = 0, .frozen = 0});
@@ -51,6 +52,8 @@ int main(int count, char** words) {
        {.length = 5s, .burst = 500, .with_late_points = 0, .without_points = 0});
   show("burst-no-points", {.length = 5s, .burst = 500, .without_points = 1});
   show("burst-unpatched", {.length = 5s, .burst = 500, .patched = 0});
+  show("burst-8-segments",
+       {.window = {.segments = 8, .steps_in_a_segment = 38}, .length = 5s, .burst = 500});
   show("heavy-on-100", {.machines = 100, .window = heavy, .presses_in_a_second = 1, .length = 60s});
   show("spike-on-100",
        {.machines = 100, .window = light, .presses_in_a_second = 1, .burst = 150, .patched = 0});

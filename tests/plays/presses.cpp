@@ -68,6 +68,7 @@ class Fleet {
     packets(name).per_packet = kPerPacket;
     worker.player.spare_cores = number % kMachinesForAnIdleOne == 0 ? 0.95 : between(0.25, 0.55);
     worker.player.slowness = between(0.75, 1.4);
+    if (traffic_.overstates) worker.told_cores = 1;
     listed_.push_back(worker.load(protocol::Query::PERSON));
     if (random().chance(traffic_.starved))
       worker.told_cores = std::exchange(worker.player.spare_cores, 0.05);

@@ -15,9 +15,10 @@ struct Traffic {
   unsigned burst = 0;             // Within the third second.
   double with_late_points = 0.1;  // They come after 0.5 to 1.5 s, and others within 0.1 to 0.4.
   double without_points = 0.05;
-  double patched = 0.3;   // A play of twice the length, which cannot be split, follows these.
-  double starved = 0.02;  // Of the machines. They have a twentieth of a core, and do not know.
-  double frozen = 0.01;   // Each at some moment, for good.
+  double patched = 0.3;     // A play of twice the length, which cannot be split, follows these.
+  double starved = 0.02;    // Of the machines. They have a twentieth of a core, and do not know.
+  bool overstates = false;  // Every worker claims a whole core.
+  double frozen = 0.01;     // Each at some moment, for good.
 };
 
 struct Figures {
