@@ -1,33 +1,80 @@
-# Beating the game's own time
+# Start at once, and deal segments
 
 ## The problem
 
-`find` over ten minutes played 18,000 steps in a row, on any number of cores. A session has a checkpoint every 30 s, so twenty parts of it could play at once.
+A command found the mark, waited up to 0.6 s for its split points, and planned once. On 100 machines F8-to-rerun took 12.8 s at p99, where the limit is about 0.8.
+Of the slowest 35 presses, 21 played in one piece. A re-run's slowest piece took 6.8 times as long as its quickest at p99, yet only two pieces of 957 were started again:
+a starved worker still answered pings. One piece that gave up threw all the others away.
 
-## Options
+## The simulation
 
-| Option | Result | Kept |
-|---|---|---|
-| Run the check in each segment | Not built. A check that keeps state would give other answers, and nothing shows that one keeps none | No |
-| Segments keep what each step changed, and one thread looks at the steps in order | Below | Yes |
-| More checkpoints inside a mark's window | Not built. Each costs the reference room about 1 MB, and the fleet's re-runs have one core | No |
+`tickrec-simulate-plays` runs the real callers and the workers' real queues. Only the play is a stand-in, which shares what its machine has to spare.
 
-A segment starts only from a checkpoint that has its step's logged hash. The segment before must reach that hash too, which joins them. A checkpoint that
-is out of reach, or unhashed, is played through. Checkpoints share most objects, so each after the first fetches only what changed.
+| Taken from the runs on separate machines | Guessed |
+|---|---|
+| One machine in twenty is idle, and the others have about 0.4 of a core. Speeds differ by up to two times | 2% of the machines have a twentieth of a core, and say otherwise. 1% freeze |
+| A packet costs 130 µs. G is 0.76 s, and three presses in ten also get a patched re-run | Opening takes 70 ms of a core and 30 of waiting. A handshake takes 1 ms |
+| Points come after 0.1 to 0.4 s | A tenth come after 0.5 to 1.5 s, and a twentieth never |
 
-Half as many segments again as cores play at once. With 16 at a time, the last four of twenty would double the wait. Their worlds, and the steps
-that they keep, each have an eighth of the machine's memory and at most 4 GiB. A heavy room's segment that fills its part waits.
+It has no holders, and its clock starts once the mark is found. So it chooses between designs, and says little about the fleet's own figure.
+The old scheduler was linked to the same workers, with its wait and its plan copied from the command. Each row has three seeds.
 
-A slow check is the limit that remains, since it runs on one core. Under 600 steps are not split, so F8-to-rerun is as it was. A patched re-run is not split.
+| Seconds: before; now | Median | 90% | 99% | First contacts for a command |
+|---|--:|--:|--:|--:|
+| Ten presses a second, 1,000 machines | 0.72; 0.69 | 1.24; 0.97 | 1.92; 1.25 | 12; 6 |
+| The same, with a fifth of the machines starved | 0.81; 0.76 | 5.3; 1.10 | 21; 1.66 | 12; 7 |
+| The same, where every worker claims a whole core | 1.30; 1.19 | 2.45; 1.65 | 3.9; 2.28 | 12; 5 |
+| The same, where no points come | 1.36; 0.98 | 1.62; 1.24 | 1.67; 1.67 | 12; 5 |
+| 500 presses in a second | 1.92; 1.46 | 3.27; 2.11 | 20; 2.72 | 12; 12 |
+| The same, with no starved or frozen machine | 1.89; 1.47 | 2.95; 1.99 | 4.1; 2.61 | 12; 12 |
+| Heavy rooms on 100 machines, G 4.7 s | 5.1; 3.5 | 6.7; 4.4 | 33; 13 | 12; 14 |
+| 150 presses in a second on 100 machines, G 2.3 s | 9.7; 8.3 | 14.1; 12.7 | 81; 15 | 12; 23 |
 
-## Results
+All plays together take 1.09 times the least processor time in the first row, against 1.13 before, and 1.14 in the burst, against 1.11.
+The dearest case is the third, with 1.38.
 
-`bench/reruns/run` at 3f789f5, on 16 cores of a quiet machine. The medians are of three runs, with the worst call.
+The burst is close to what the fleet can do. Its plays need about 1.3 s of every spare core, and a segment beside rooms takes 0.65 s.
+In its first second a caller finds no free core, so the last to end are those that played in one piece at 0.3 to 0.5 of a core.
+The heavy rooms' tail is the marks that have no points.
 
-| `find` | Seconds | Against |
-|---|--:|--:|
-| The reference room's ten minutes | 3.86 (4.22) | About 38 s of game, by its window's pace |
-| Its first 22 s, with one more checkpoint | 0.89 (0.91) | 1.53 at a95e6c1 |
-| Brawl's first 42 s | 5.85 (7.12) | 3.7 s of game |
+## Where it is coordinated
 
-Twenty segments on 16 cores could take G / 16. Brawl gains little, since that session has too few checkpoints, and one thread applies all of its changed lines.
+| Option | Why, or why not |
+|---|---|
+| A worker coordinates, so that a slow caller does not matter | Not built. Workers run below everything else, so that one may be slower still. The caller would have to watch it, and would lose the finished segments with it |
+| **The caller, but no play needs it (kept)** | The first play is meant for the whole window, and is cut only for another that has its world. A slow caller costs the split, and never more |
+| A play waits at its end, to be extended | Not built. It holds a world in memory, and needs one more call to let go |
+
+## What each change gained
+
+These are p99 in seconds, or first contacts for each command, each against the state just before.
+
+| Change | Traffic | Before | After |
+|---|---|--:|--:|
+| Workers report the time for which a play waited for a core. A hedge that starves may then be hedged too, and one that waits for holders may not | A fifth starved: presses; patched | 6.8; 36 | 1.4; 5.2 |
+| Once most of the quickest workers are taken, look at the others. Believe a measured share over a worker's word. Slow the looks less after one that found a core | The burst | 2.97 | 2.72 |
+| Five first probes in place of six, three in a look in place of four, and 150 ms between looks in place of 50 | The burst: contacts; p99 | 21.7; 2.79 | 13.7; 2.97 |
+
+## What gained nothing
+
+| Tried | Result |
+|---|---|
+| Young jobs split less while most workers are busy, to leave cores to older ones | The burst's median rose from 1.46 to 1.65 s, and its p99 stayed 2.74 |
+| No splitting at all while most are busy | 1.80 and 2.98 s |
+| Eight segments in place of four | 1.45 and 2.68 s, for twice the points |
+| Distrusting all workers' loads once two plays have had less than was promised | Where all overstate, p99 rose from 2.28 to 2.58 s |
+| Probing all again after a refusal | No change. It stays, since it saves a caller that knows many workers a refusal from each |
+
+We expected the burst's tail to be the marks without points, or the patched re-runs' load. With prompt points for all it falls only by a tenth, and without patches not at all.
+
+Our first measure of speed was steps in a second. On paper that hedges every game that is slower than its room said, and every hang. So it is the share of a core, and the time for a step is learnt from all the job's plays.
+
+## Proofs beside people
+
+A proof's shares had a person's urgency, and each held its slot until a worker's whole part was played. They are now batches, of about two seconds each.
+
+## Not done
+
+- A proof's single plays, and a patched re-run, are still one segment each. Only a person's play is hedged for being slow.
+- The command's own cores do not take part. `later_segments` still splits a local re-run by itself, since a check needs its steps in order.
+- A window of over 600 steps with no split points is first looked up for other checkpoints, and its play waits for that.

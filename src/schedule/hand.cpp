@@ -26,6 +26,10 @@ constexpr os::Duration kLostAfter = 1200ms;
 // What has gone before counts as this much of new evidence, in seconds.
 constexpr double kWeightOfThePast = 0.1;
 constexpr double kPartDeniedIfStarved = 0.7;
+// Even a play that waits for its holders does more than this, unless it is stopped or its disk
+// hangs.
+constexpr double kPartUsedIfStill = 0.0002;
+constexpr double kLongestStillness = 2;
 constexpr double kLeastSpeed = 0.01;
 // A larger query must not hold up pings.
 constexpr size_t kSmallQueryBytes = 512 * limits::kKiB;
@@ -136,6 +140,8 @@ void Hand::note(Progress progress) {
   const double wanted = before.state() == Progress::PLAYING ? took : had + denied;
   if (progress_.has_cpu_us() && took > 0 && had >= 0)
     speed_ = (had + speed_ * kWeightOfThePast) / (wanted + kWeightOfThePast);
+  if (progress_.has_cpu_us())
+    still_for_ = had + denied <= took * kPartUsedIfStill ? still_for_ + took : 0;
   if (took >= kWeightOfThePast) is_starved_ = denied > took * kPartDeniedIfStarved;
   speed_ = std::max(speed_, kLeastSpeed);
   reported_ = host_.loop.now();
@@ -193,6 +199,10 @@ Runner Hand::as_runner(double opening, const Leg& next, uint64_t steps_before, d
       runner.speed *= (usual + kWeightOfThePast) / (cpu_of_steps() + kWeightOfThePast);
     const double done = usual - static_cast<double>(steps_before) * step + since * runner.speed;
     runner.done = std::clamp(done, 0.0, next.work);
+  }
+  if (still_for_ > kLongestStillness) {
+    runner.speed = kLeastSpeed;
+    runner.lead = std::max(runner.lead, runner.opening / kLeastSpeed);
   }
   return runner;
 }

@@ -85,6 +85,7 @@ class Hand {
   protocol::Progress progress_;  // Without its segments.
   double speed_;                 // Its share of a core, lately.
   bool is_starved_ = false;
+  double still_for_ = 0;  // In seconds: it has neither had a core nor wanted one.
   size_t finished_ = 0;
   std::vector<protocol::PlayedSegment> segments_;
   uint32_t revision_ = 0;

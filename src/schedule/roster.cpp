@@ -49,12 +49,14 @@ void Roster::name_some(size_t most, google::protobuf::RepeatedPtrField<WorkerLoa
 
 os::Task<std::vector<WorkerLoad>> find_workers(os::Host& host, const protocol::Settings& settings,
                                                size_t most) {
+  // The list is in memory, and a play cannot start without it.
+  constexpr os::Duration kPatience = 50ms;
   protocol::ListWorkers request;
   request.set_most(most);
   const std::array sources{&settings.recorders, &settings.gateways};
   for (const std::vector<os::Address>* addresses : sources) {
     protocol::Gateways any(host, *addresses);
-    auto listed = co_await os::attempt(any.call(request));
+    auto listed = co_await os::attempt(any.call(request, protocol::Gateways::kTimeout, kPatience));
     if (!listed && listed.error().cause() == Cause::kDenied) throw Error(listed.error());
     if (listed && !listed->workers().empty())
       co_return std::vector(listed->workers().begin(), listed->workers().end());

@@ -2,6 +2,7 @@
 
 #include "base/limits.hpp"
 #include "base/text.hpp"
+#include "os/detector.hpp"
 #include "rerun/remote/window_job.hpp"
 #include "rerun/replay/opening.hpp"
 #include "rerun/trial/batch.hpp"
@@ -58,6 +59,9 @@ os::Task<> Workers::find_and_probe() {
   std::erase_if(found, gives_older_verdicts);
   listed_ = found;
   std::vector<WorkerLoad> probed = co_await scheduler_.probe_first(found);
+  std::erase_if(listed_, [this](const WorkerLoad& worker) {
+    return real_.host().detector.health(worker.address()) == os::Health::kSilent;
+  });
   std::erase_if(probed, gives_older_verdicts);
   choice_.probed = std::move(probed);
 }

@@ -1,5 +1,6 @@
 """`rerun --workers` and `prove --workers` answer as the commands do alone, whatever fails."""
 import json
+import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -8,9 +9,11 @@ import pytest
 
 from access import connect, issue
 from duel import DAMAGE_CHECK, build, record_in
-from harness import CHECK_FAILED, COULD_NOT_RUN, DIFFERS, wait_until
+from harness import CHECK_FAILED, COULD_NOT_RUN, DIFFERS, run, wait_until
 from wire import ANSWERED, DENIED, message, varint
 from workshop import INPUT, Workshop, edited, mark_in, world
+
+OLD_BUILD = os.environ.get("TICKREC_TEST_OLD_BUILD")
 
 
 def findings(report):
@@ -18,19 +21,30 @@ def findings(report):
             if key not in ("times_ms", "pieces", "abandoned_ms", "ledger_confirmed")}
 
 
-def long_mark(cluster):
+def long_mark(cluster, steps=900):
     """Its window takes some seconds to play."""
-    room = cluster.room("--steps=900", "--mark=900", "--unpaced", "--step-cpu-ms=6")
+    room = cluster.room(f"--steps={steps}", f"--mark={steps}", "--unpaced", "--step-cpu-ms=6")
     assert room.wait() == 0
     return room.events("answer")[0]["mark"]
 
 
-def has_a_play(worker):
+def plays_of(worker):
     try:
-        return any(Path(f"/proc/{pid}/cmdline").read_bytes().endswith(b"\0play\0")
-                   for pid in worker.children())
+        return [pid for pid in worker.children()
+                if Path(f"/proc/{pid}/cmdline").read_bytes().endswith(b"\0play\0")]
     except OSError:
-        return False
+        return []
+
+
+def has_a_play(worker):
+    return bool(plays_of(worker))
+
+
+def in_pieces(cluster, *command, code=0):
+    def split():
+        report = cluster.json(*command, "--workers", "--cold", code=code)
+        return len(report.get("pieces", [])) > 1 and report
+    return wait_until(split, "several workers answer their probes")
 
 
 def test_verdicts_checks_and_proofs_are_the_commands_own(make_cluster, tmp_path):
@@ -86,11 +100,7 @@ def test_a_window_is_split_over_workers_and_has_the_live_rooms_hashes(make_clust
                          "--lead-steps=300", "--step-cpu-ms=3", *more)
     assert room.wait() == 0
     command = "rerun", room.events("answer")[-1]["mark"], "--from=0", "--to=900", "--hashes"
-
-    def split():
-        report = cluster.json(*command, "--workers", "--cold")
-        return len(report.get("pieces", [])) > 1 and report
-    report = wait_until(split, "several workers answer their probes")
+    report = in_pieces(cluster, *command)
     cuts = [piece["first_step"] for piece in report["pieces"]] + [900]
     assert [0] + [piece["last_step"] for piece in report["pieces"]] == cuts
     assert all(step["hash"] in (None, report["hashes"][step["step"]])
@@ -109,6 +119,56 @@ def test_the_piece_of_a_lost_or_frozen_worker_starts_again(make_cluster, number)
         there = asked.result()
     assert any(piece["tries"] > 1 for piece in there["pieces"]), json.dumps(there["pieces"])
     assert findings(there) == findings(cluster.json("rerun", mark, "--hashes", "--jobs", 1))
+
+
+def test_a_play_that_stands_still_is_replaced_though_its_worker_answers(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1, workers=2)
+    mark = long_mark(cluster, 300)
+    wait_until(lambda: cluster.json("rerun", mark, "--workers", "--step=1").get("pieces"),
+               "a worker plays")
+    wait_until(lambda: not any(map(has_a_play, cluster.workers)), "they have ended")
+    with ThreadPoolExecutor(1) as pool:
+        asked = pool.submit(cluster.json, "rerun", mark, "--workers", "--hashes", "--jobs=1")
+        [[stuck], *_] = wait_until(lambda: list(filter(None, map(plays_of, cluster.workers))),
+                                   "one plays")
+        os.kill(int(stuck), signal.SIGSTOP)
+        there = asked.result()
+    assert there["pieces"]
+    assert findings(there) == findings(cluster.json("rerun", mark, "--hashes", "--jobs=1"))
+    wait_until(lambda: not any(map(has_a_play, cluster.workers)), "it has been withdrawn")
+
+
+def test_segments_may_end_in_a_crash_or_a_full_hash(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1, workers=3)
+    room = cluster.spawn("synthetic-room-hooks", "--steps=900", "--mark=600", "--crash-at=880",
+                         "--unpaced", "--lead-steps=300", "--step-cpu-ms=3")
+    room.wait()
+    crash = wait_until(lambda: [mark["id"] for mark in cluster.json("marks")["marks"]
+                                if mark["origin"] == "crash"], "the crash is marked")[0]
+    for words in [], ["--to=879", "--full-hash"]:
+        command = "rerun", crash, "--from=0", "--hashes", *words
+        assert findings(in_pieces(cluster, *command, code=None)) == \
+            findings(cluster.json(*command, "--jobs=1", code=None))
+
+
+@pytest.mark.skipif(not OLD_BUILD, reason="TICKREC_TEST_OLD_BUILD is not set")
+def test_commands_and_workers_of_the_last_release_work_with_new_ones(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1, workers=2)
+    old = Path(OLD_BUILD) / "bin" / "tickrec"
+    command = "rerun", long_mark(cluster, 150), "--hashes"
+    hashes = cluster.json(*command)["hashes"]
+
+    def asked_by_old():
+        report = json.loads(run(old, *command, "--workers", "--json", env=cluster.env).stdout)
+        return report.get("pieces") and report
+    assert wait_until(asked_by_old, "a new worker plays")["hashes"] == hashes
+
+    for worker in cluster.workers:
+        worker.stop()
+        worker.arguments[0] = str(old)
+        worker.start()
+        assert cluster.json(*command, "--workers")["hashes"] == hashes
+    assert wait_until(asked_by_old, "an old worker plays")["hashes"] == hashes
 
 
 def test_a_later_piece_gives_up_rather_than_catch_up(make_cluster):
