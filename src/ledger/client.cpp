@@ -29,19 +29,21 @@ os::Task<Client::Changed> Client::change(Bytes change, os::Duration timeout,
   Submit request;
   request.set_change(std::move(change));
   request.mutable_given_up()->Assign(given_up.begin(), given_up.end());
-  const Submit::Reply reply = co_await submit(std::move(request), timeout);
+  const Submit::Reply reply = co_await submit(std::move(request), timeout, hedging);
   co_return Changed{reply.answer(), reply.read().clock().entry()};
 }
 
 os::Task<protocol::ReadLedger::Reply> Client::read(protocol::ReadLedger request,
-                                                   os::Duration timeout) {
+                                                   os::Duration timeout,
+                                                   std::optional<protocol::Hedging> how) {
   Submit wrapped;
   *wrapped.mutable_read() = std::move(request);
-  Submit::Reply reply = co_await submit(std::move(wrapped), timeout);
+  Submit::Reply reply = co_await submit(std::move(wrapped), timeout, how.value_or(hedging));
   co_return std::move(*reply.mutable_read());
 }
 
-os::Task<Submit::Reply> Client::submit(Submit request, os::Duration timeout) {
+os::Task<Submit::Reply> Client::submit(Submit request, os::Duration timeout,
+                                       protocol::Hedging how) {
   const os::Time deadline = host_.loop.now() + timeout;
   protocol::Backoff backoff(kFirstPause, kPatience);
   const uint64_t known_since = keepers_.since();
@@ -52,8 +54,21 @@ os::Task<Submit::Reply> Client::submit(Submit request, os::Duration timeout) {
   os::Duration time_for_call = 1s;  // A message may be lost, or a disk slow.
   std::string why_not;
   std::string last_failure;
+  os::Duration patience = how == protocol::Hedging::kIfSlow ? kPatience : kLeaderOverdue;
+  os::Time next_hedge;
+  const auto may_ask_another = [&] {
+    const auto is_silent = [this](const os::Address& keeper) {
+      return host_.detector.health(keeper) == os::Health::kSilent;
+    };
+    if (std::ranges::all_of(asking, is_silent) || (!leader_.empty() && !asking.contains(leader_)))
+      return true;
+    if (host_.loop.now() < next_hedge || !host_.budget.take_hedge()) return false;
+    patience = std::min<os::Duration>(2 * patience, kLeaderOverdue);
+    return true;
+  };
   const auto ask = [&](const os::Address& keeper) {
     if (keeper.empty() || !asking.insert(keeper).second) return;
+    next_hedge = host_.loop.now() + host_.detector.patience(keeper, patience);
     // One at a time, since the leader may only be slow.
     request.set_pass_on(keeper != leader_ && !asking.contains(passing_on) &&
                         (asking.contains(leader_) || !last_failure.empty()));
@@ -65,8 +80,10 @@ os::Task<Submit::Reply> Client::submit(Submit request, os::Duration timeout) {
                              std::min<os::Duration>(deadline - host_.loop.now(), time_for_call)));
   };
   for (uint64_t turn = host_.random(); host_.loop.now() < deadline;) {
-    ask(next_to_ask(asking, turn));
-    ask(relay_);
+    if (may_ask_another()) {
+      ask(next_to_ask(asking, turn));
+      ask(relay_);
+    }
     const os::Time patience_ends = std::min(deadline, host_.loop.now() + kPatience);
     auto finished = co_await calls.next(patience_ends);
     if (finished) asking.erase(finished->key);

@@ -8,6 +8,7 @@
 #include "ledger/agreement.pb.h"
 #include "os/host.hpp"
 #include "os/signal.hpp"
+#include "protocol/retry.hpp"
 
 namespace tickrec::ledger {
 
@@ -34,8 +35,11 @@ class Client {
   // Throws as change(). If stale rows will do, it gives them as soon as no leader is to be found,
   // without waiting for an election.
   os::Task<protocol::ReadLedger::Reply> read(protocol::ReadLedger request,
-                                             os::Duration timeout = kTimeout);
+                                             os::Duration timeout = kTimeout,
+                                             std::optional<protocol::Hedging> how = {});
 
+  // Rule 39. With kNever, a second keeper is asked only once it may know of a new leader.
+  protocol::Hedging hedging = protocol::Hedging::kIfSlow;
   // Asked before it forgets a ledger whose seats have all been emptied, for one of lower rank.
   std::function<bool()> may_forget = [] { return true; };
   // Asked before it goes over to another ledger, of higher rank.
@@ -71,7 +75,7 @@ class Client {
   os::Task<> compare_with(std::vector<os::Address> recorders, bool always = false);
 
  private:
-  os::Task<Submit::Reply> submit(Submit request, os::Duration timeout);
+  os::Task<Submit::Reply> submit(Submit request, os::Duration timeout, protocol::Hedging how);
   // A rival has been heard of for so long that it should be told of this ledger.
   bool has_lasting_rival() const;
   void note_emptied_seat(const Whereabouts& known);

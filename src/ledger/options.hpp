@@ -23,6 +23,9 @@ struct Options {
   std::function<bool(const std::string&)> has_other_duties = [](const std::string&) {
     return false;
   };
+  // The keepers hear about this many watches a second in all: see recorder::WatchRoute. With fewer,
+  // a relay in a fleet of 10,000 would pass its budget of packets.
+  uint64_t watch_arcs = 512;
 };
 
 }  // namespace tickrec::ledger

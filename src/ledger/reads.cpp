@@ -36,39 +36,45 @@ os::Task<std::vector<format::Tombstone>> ends_in(os::Task<ReadLedger::Reply> rea
   co_return ends;
 }
 
-// Empty if the ledger does not say, so that every window is still looked for.
-os::Task<std::string> read_lost_holds(Client& client, MarkId mark) {
-  ReadLedger request;
-  ask_for(request, edits_prefix(mark), end_of(edits_prefix(mark)));
-  auto read = co_await os::attempt(client.read(request, kSyncTime));
-  std::string ids;
-  if (!read) co_return ids;
-  for (const protocol::LedgerRow& row : read->rows()) {
-    const auto edit = parse_row<EditRow>(row.value());
-    if (edit.key() == protocol::kLostHoldsKey) ids = edit.value();
-  }
-  co_return ids;
-}
-
-}  // namespace
-
-os::Task<protocol::GetStanding::Reply> read_standing(Client& client, MarkId mark) {
+ReadLedger question_of_standing(const MarkId& mark) {
   ReadLedger request;
   request.set_stale_will_do(true);
   ask_for(request, mark_key(mark));
   ask_for(request, bin_key(mark));
   ask_for_ends(request, mark);
-  const ReadLedger::Reply read = co_await client.read(request, kSyncTime);
+  return request;
+}
+
+ReadLedger question_of_edits(const MarkId& mark) {
+  ReadLedger request;
+  ask_for(request, edits_prefix(mark), end_of(edits_prefix(mark)));
+  return request;
+}
+
+// Only then can it do without one that is lost.
+bool has_several_windows(const ReadLedger::Reply& read) {
+  return !read.rows().empty() && read.rows(0).key().starts_with(kMarkRows) &&
+         parse_row<MarkRow>(read.rows(0).value()).windows_size() > 1;
+}
+
+std::string lost_holds_in(const ReadLedger::Reply& edits) {
+  std::string ids;
+  for (const protocol::LedgerRow& row : edits.rows()) {
+    const auto edit = parse_row<EditRow>(row.value());
+    if (edit.key() == protocol::kLostHoldsKey) ids = edit.value();
+  }
+  return ids;
+}
+
+protocol::GetStanding::Reply standing_in(const ReadLedger::Reply& read, const MarkId& mark,
+                                         std::string_view lost_holds) {
   protocol::GetStanding::Reply standing;
   standing.set_confirmed(read.confirmed());
   for (const protocol::LedgerRow& row : read.rows()) {
     if (row.key().starts_with(kMarkRows)) {
       const auto saved = parse_row<MarkRow>(row.value());
-      std::string lost;
-      if (saved.windows_size() > 1 && read.confirmed())
-        lost = co_await read_lost_holds(client, mark);
       for (const MarkRow::Window& window : saved.windows()) {
-        if (!protocol::is_among_lost_holds(lost, window.hold().id()))
+        if (!protocol::is_among_lost_holds(lost_holds, window.hold().id()))
           *standing.add_windows() = format::to_steps(format::window_of(window.hold()));
       }
     } else if (row.key().starts_with(kBinRows)) {
@@ -82,7 +88,34 @@ os::Task<protocol::GetStanding::Reply> read_standing(Client& client, MarkId mark
       *standing.add_tombstones() = end_in(row);
     }
   }
-  co_return standing;
+  return standing;
+}
+
+}  // namespace
+
+os::Task<protocol::GetStanding::Reply> read_standing(Client& client, MarkId mark) {
+  const ReadLedger::Reply read = co_await client.read(question_of_standing(mark), kSyncTime);
+  std::string lost_holds;  // Empty if the ledger does not say, so every window is still looked for.
+  if (read.confirmed() && has_several_windows(read)) {
+    auto edits = co_await os::attempt(client.read(question_of_edits(mark), kSyncTime));
+    if (edits) lost_holds = lost_holds_in(*edits);
+  }
+  co_return standing_in(read, mark, lost_holds);
+}
+
+std::optional<protocol::Vouch> vouch_for(const MarkId& mark, const ReadRows& read) {
+  ReadLedger::Reply rows = read(question_of_standing(mark));
+  rows.set_confirmed(true);
+  const std::string lost_holds =
+      has_several_windows(rows) ? lost_holds_in(read(question_of_edits(mark))) : "";
+  const protocol::GetStanding::Reply standing = standing_in(rows, mark, lost_holds);
+  if (!standing.confirmed() || standing.has_binned() ||
+      std::ranges::count(standing.tombstones(), "", &format::Tombstone::hold) > 0)
+    return std::nullopt;
+  protocol::Vouch vouch;
+  *vouch.mutable_windows() = standing.windows();
+  *vouch.mutable_withdrawals() = standing.tombstones();
+  return vouch;
 }
 
 os::Task<protocol::GetStanding::Reply> read_ids(Client& client, std::string hex_prefix) {

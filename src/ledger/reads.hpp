@@ -12,7 +12,10 @@ namespace tickrec::ledger {
 // With no quorum, it gives what any keeper has. Nor is it confirmed if the mark has no row, and may
 // have been purged long ago.
 os::Task<protocol::GetStanding::Reply> read_standing(Client& client, MarkId mark);
-// The same, but the reply has only `marks`, purged or not.
+// What a holder may say of a mark, by the rows that `read` gives. Nothing, if it may be released.
+using ReadRows = std::function<protocol::ReadLedger::Reply(const protocol::ReadLedger&)>;
+std::optional<protocol::Vouch> vouch_for(const MarkId& mark, const ReadRows& read);
+// As read_standing(), but the reply has only `marks`, purged or not.
 os::Task<protocol::GetStanding::Reply> read_ids(Client& client, std::string hex_prefix);
 
 // The purges of marks from `first` to `last`, in order, and up to `limit`. A purge is never undone,

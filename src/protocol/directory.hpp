@@ -17,7 +17,9 @@ class Directory {
  public:
   // `gateways` must outlive it.
   Directory(os::Host& host, Gateways& gateways, const Settings& settings)
-      : gateways_(gateways), seeds_(host, settings.recorders, settings.copies), tasks_(host.loop) {}
+      : gateways_(gateways),
+        seeds_(host, settings.recorders, settings.copies, settings.cache),
+        tasks_(host.loop) {}
 
   // For a play, which waits for no ledger (rule 38). If no holder has a lease, the reply is
   // `provisional`, and the ledger is asked meanwhile.

@@ -24,10 +24,10 @@ constexpr os::Duration kAnswerTime = 3s;
 constexpr os::Duration kStragglerTime = 15ms;
 // The same where one may have the split points, which save several times as much.
 constexpr os::Duration kSplitsTime = 100ms;
-// The same where they may have something else, such as a wider window.
+// The same where they are enough to have every copy of some other hold.
 constexpr os::Duration kOtherHoldsTime = 250ms;
-// In a burst of new marks every holder is slow, and a survey for each would make that worse.
-constexpr os::Duration kCrowdedTime = 1s;
+// A holder is silent after twice this.
+constexpr os::Duration kTimeToPing = 400ms;
 // The ledger is asked once all holders have answered without a lease, or after this long.
 constexpr os::Duration kTimeToVouch = 250ms;
 // A read waits behind the leader's disk. With no quorum the answer comes at once, unconfirmed, so
@@ -72,7 +72,7 @@ class MarkLookup {
       LocateMark::Reply reply = gather();
       const bool has_window = !reply.holds().empty();
       const os::Time enough =
-          has_window && pending_ > 0 ? first_answer_ + time_for_stragglers(reply) : now;
+          has_window && !awaited_.empty() ? first_answer_ + time_for_stragglers(reply) : now;
       os::Time wake = os::kNever;
       if (has_window && now < enough && (awaits_ledger || silent_ || !is_survey_due(reply))) {
         wake = enough;
@@ -83,11 +83,8 @@ class MarkLookup {
         co_return reply;
       } else if (silent_) {
         if (pending_ == 0) fail_without_holds();
-      } else if (!surveying_) {
-        wake = start + (answers_.empty() || is_new() ? kCrowdedTime : kOtherHoldsTime);
-        surveying_ = pending_ == 0 || now >= wake;
-        if (surveying_) tasks_.spawn(survey());
-        if (surveying_) wake = os::kNever;
+      } else if (awaited_.empty() && !std::exchange(surveying_, true)) {
+        tasks_.spawn(survey());
       }
       co_await changed_.wait_until(wake);
     }
@@ -143,6 +140,7 @@ class MarkLookup {
     for (const os::Address& holder : match().holders()) {
       if (!asked_.insert(holder).second) continue;
       ++pending_;
+      awaited_.insert(holder);
       tasks_.spawn(ask(holder));
       if (is_far()) tasks_.spawn(connect_for_fetching(host_, holder));
     }
@@ -165,9 +163,21 @@ class MarkLookup {
     co_return reply;
   }
 
+  os::Task<> watch(os::Address holder) {
+    co_await until_silent(host_, holder, kTimeToPing);
+    awaited_.erase(holder);
+    changed_.notify();
+  }
+
   os::Task<> ask(os::Address holder) {
+    const os::Time timeout = host_.loop.now() + kAnswerTime;
+    os::Scope watching(host_.loop);
+    watching.spawn(watch(holder));
     auto answer = co_await os::attempt(list_holds(holder));
     --pending_;
+    if (awaited_.erase(holder) > 0 && !answer &&
+        (host_.loop.now() >= timeout || is_busy(answer.error())))
+      has_slow_holder_ = true;
     if (answer) answered_.insert(holder);
     changed_.notify();
     if (!answer) {
@@ -186,8 +196,10 @@ class MarkLookup {
   os::Task<> survey() {
     // With no hold, silence ends in a refusal, so it is worth the longer wait.
     const auto time = answers_.empty() ? kSurveyAfterMiss : kSurveyInDoubt;
-    auto surveyed =
-        co_await os::attempt(seeds_.survey(subject_of(mark_.hex(), Subject::MARK), time));
+    os::Outcome<Findings> surveyed = Error(Cause::kUnavailable, "a holder is slow");
+    // Rule 39: in a burst every holder is slow, and a survey for each would make that worse.
+    if (!has_slow_holder_)
+      surveyed = co_await os::attempt(seeds_.survey(subject_of(mark_.hex(), Subject::MARK), time));
     if (surveyed) merge(found_, *surveyed);
     silent_ = silent_in(surveyed ? *surveyed : Findings(), seeds_.copies());
     if (!surveyed || std::cmp_less(surveyed->named_silent_size(), *silent_))
@@ -253,8 +265,8 @@ class MarkLookup {
   }
 
   os::Duration time_for_stragglers(const LocateMark::Reply& reply) const {
-    if (may_lack_a_window(reply)) return kCrowdedTime;
-    if (asked_.size() > seeds_.copies()) return kOtherHoldsTime;
+    if (may_lack_a_window(reply)) return kAnswerTime;
+    if (pending_ + failed_.size() >= seeds_.copies()) return kOtherHoldsTime;
     const bool lacks_splits = (!is_new() || is_far()) &&
                               std::ranges::any_of(reply.holds(), announces_splits) &&
                               std::ranges::none_of(reply.holds(), is_splits);
@@ -338,6 +350,8 @@ class MarkLookup {
   std::set<os::Address> asked_;
   std::set<os::Address> answered_;
   size_t pending_ = 0;
+  std::set<os::Address> awaited_;  // Those of them that have not fallen silent.
+  bool has_slow_holder_ = false;
   os::Time first_answer_ = os::kNever;
   std::vector<os::Address> failed_;
   std::vector<ListHolds::Reply> answers_;  // Those that have some of the mark, fastest first.

@@ -1,6 +1,7 @@
 #include "protocol/seeds.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "base/prefix.hpp"
 
@@ -9,8 +10,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A first connection takes 65 ms at p99 on a fleet of small machines, and the hops a few each.
-constexpr os::Duration kFindPatience = 150ms;
+// A seed is silent after twice this. A first connection takes 65 ms at p99 on small machines.
+constexpr os::Duration kTimeToPing = 75ms;
+constexpr unsigned kMostAnswers = 4;
+constexpr int kMostAskedDirectly = 16;
+constexpr os::Duration kTimeToAskDirectly = 250ms;
 constexpr os::Duration kTimeForOtherSeeds = 3s;
 // These three keep the answer to a mistyped id under a second, and its cost small.
 constexpr unsigned kFewRecorders = 20;
@@ -28,35 +32,139 @@ void keep_existing(Findings& findings) {
   matches.erase(std::remove_if(matches.begin(), matches.end(), std::not_fn(exists)), matches.end());
 }
 
-os::Task<bool> confirm_standing(os::Task<GetStanding::Reply> asking, GetStanding::Reply& best) {
-  const GetStanding::Reply standing = co_await asking;
-  if (!best.confirmed()) best = standing;
-  if (!standing.confirmed()) fail(Cause::kUnavailable, "it is not confirmed");
-  co_return true;
+template <typename Reply>
+os::Task<std::optional<Reply>> as_event(os::Task<Reply> call) {
+  co_return co_await call;
+}
+
+template <typename Reply>
+os::Task<std::optional<Reply>> silence_of(os::Host& host, os::Address recorder) {
+  co_await until_silent(host, std::move(recorder), kTimeToPing);
+  co_return std::nullopt;
 }
 
 }  // namespace
 
+Seeds::Seeds(os::Host& host, std::vector<os::Address> addresses, unsigned copies,
+             const os::Path& cache)
+    : host_(host),
+      addresses_(std::move(addresses)),
+      copies_(copies),
+      remembered_(host, cache, addresses_),
+      stand_in_(remembered_.draw()) {
+  std::ranges::shuffle(addresses_, host.random);
+  if (stand_in_.empty()) return;
+  const bool is_seed = std::erase(addresses_, stand_in_) > 0;
+  addresses_.insert(addresses_.begin(), stand_in_);
+  if (is_seed) stand_in_.clear();
+}
+
+// One that is only remembered may have left the fleet.
+bool Seeds::may_another_do_better(const os::Address& asked, const Find::Reply& reply) const {
+  return std::ranges::none_of(reply.findings().matches(), exists) &&
+         (reply.late() || reply.cut_off() || asked == stand_in_);
+}
+
+// Those that it names are asked from here.
+bool Seeds::may_another_do_better(const os::Address&, const Survey::Reply& reply) {
+  const Findings& found = reply.findings();
+  return found.answered() < found.silent() &&
+         std::cmp_greater(found.silent(), std::min(found.named_silent_size(), kMostAskedDirectly));
+}
+
+// One that has just started, or is cut off, answers at once and unconfirmed.
+bool Seeds::may_another_do_better(const os::Address&, const GetStanding::Reply& reply) {
+  return !reply.confirmed();
+}
+
 template <typename Request>
-os::Task<Findings> Seeds::ask(Request request, os::Duration patience) {
-  auto reply = co_await os::attempt(any_.call(request, patience + kTimeForOtherSeeds, patience));
-  if (reply) co_return std::move(*reply->mutable_findings());
-  if (reply.error().cause() == Cause::kDenied) throw Error(reply.error());
+os::Task<typename Request::Reply> Seeds::ask(Request request, os::Duration time) {
+  using Reply = typename Request::Reply;
+  const os::Time deadline = host_.loop.now() + time + kTimeForOtherSeeds;
+  std::vector<os::Address> unasked;
+  for (const size_t place : silent_last(host_.detector, addresses_))
+    unasked.insert(unasked.begin(), addresses_[place]);
+  os::Group<os::Address, std::optional<Reply>> events(host_.loop);
+  std::set<os::Address> open;
+  os::Address awaited;
+  std::optional<Reply> doubtful;
+  for (unsigned answers = 0; answers < kMostAnswers;) {
+    if (awaited.empty() && !unasked.empty() && host_.loop.now() + time < deadline) {
+      awaited = std::move(unasked.back());
+      unasked.pop_back();
+      open.insert(awaited);
+      events.add(awaited, as_event(call(host_, awaited, request, deadline - host_.loop.now())));
+      if (!unasked.empty() || doubtful) events.add(awaited, silence_of<Reply>(host_, awaited));
+    }
+    if (open.empty() || (awaited.empty() && doubtful)) break;
+    auto event = co_await events.next();
+    const os::Address& from = event->key;
+    if (from == awaited) awaited.clear();
+    if (!event->outcome) {
+      open.erase(from);
+      if (event->outcome.error().cause() == Cause::kDenied && from != stand_in_)
+        throw Error(event->outcome.error());
+    } else if (std::optional<Reply>& reply = *event->outcome) {
+      open.erase(from);
+      if (!may_another_do_better(from, *reply)) {
+        const auto place = std::ranges::find(addresses_, from);
+        std::rotate(addresses_.begin(), place, std::next(place));
+        co_return std::move(*reply);
+      }
+      doubtful = std::move(reply);
+      ++answers;
+    }
+  }
+  if (doubtful) co_return std::move(*doubtful);
   fail(Cause::kUnavailable, "none of the recorders asked could look it up; see 'tickrec status'");
 }
 
-os::Task<Findings> Seeds::ask_registrars(Subject subject) {
+// Fewer than `copies` silent recorders hide nothing that was saved.
+os::Task<> Seeds::ask_the_silent(Subject subject, Findings& surveyed) {
+  if (surveyed.silent() < copies_ || surveyed.named_silent_size() > kMostAskedDirectly) co_return;
   Find request;
   *request.mutable_subject() = std::move(subject);
-  Findings found = co_await ask(std::move(request), kFindPatience);
+  request.set_only_here(true);
+  os::Group<os::Address, Find::Reply> calls(host_.loop);
+  auto& silent = *surveyed.mutable_named_silent();
+  for (const RecorderInfo& recorder : silent) {
+    const os::Duration time = host_.detector.patience(recorder.address(), kTimeToAskDirectly);
+    calls.add(recorder.address(), call(host_, recorder.address(), request, time));
+  }
+  while (auto finished = co_await calls.next()) {
+    if (!finished->outcome) continue;
+    Findings more;
+    *more.mutable_matches() = finished->outcome->findings().matches();
+    merge(surveyed, more);
+    if (!finished->outcome->only_here() || finished->outcome->findings().answered() == 0) continue;
+    silent.erase(std::ranges::find(silent, finished->key, &RecorderInfo::address));
+    surveyed.set_silent(surveyed.silent() - 1);
+    surveyed.set_answered(surveyed.answered() + 1);
+  }
+}
+
+os::Task<Find::Reply> Seeds::ask_registrars(Subject subject) {
+  Find request;
+  *request.mutable_subject() = subject;
+  request.set_wants_members(remembered_.is_stale());
+  Find::Reply reply = co_await ask(request, {});
+  if (request.wants_members()) {
+    remembered_.replace({reply.members().begin(), reply.members().end()});
+  } else if (!stand_in_.empty() && host_.detector.health(stand_in_) == os::Health::kSilent) {
+    remembered_.replace({});
+  }
+  Findings& found = *reply.mutable_findings();
+  if (std::ranges::none_of(found.matches(), exists))
+    co_await ask_the_silent(std::move(subject), found);
   keep_existing(found);
-  co_return found;
+  co_return reply;
 }
 
 os::Task<Findings> Seeds::find(Subject subject, os::Task<Findings> catalogue) {
   require_digits(subject);
   const os::Time start = host_.loop.now();
-  Findings found = co_await ask_registrars(subject);
+  const Find::Reply registered = co_await ask_registrars(subject);
+  Findings found = registered.findings();
   const bool all_heard = is_survey(found) && silent_in(found, copies_) == 0;
   if (found.matches_size() == 1 || (all_heard && found.matches_size() > 1)) co_return found;
 
@@ -65,6 +173,8 @@ os::Task<Findings> Seeds::find(Subject subject, os::Task<Findings> catalogue) {
     *found.mutable_matches() = known->matches();
     co_return found;
   }
+  if (registered.late() && !registered.cut_off() && found.matches().empty())
+    fail(Cause::kUnavailable, "the recorders are too slow to look it up; try again");
   if (!known) {
     const std::optional<Findings> surveyed = all_heard ? std::optional(found) : std::nullopt;
     co_return co_await survey_and_ask_ledger(subject, surveyed);
@@ -80,31 +190,25 @@ os::Task<Findings> Seeds::find(Subject subject, os::Task<Findings> catalogue) {
       found = co_await survey(subject, kSurveyAfterMiss);
   } else if (host_.loop.now() < start + kTimeToRegister) {
     co_await os::sleep_until(host_.loop, start + kTimeToRegister);
-    found = co_await ask_registrars(subject);
+    found = (co_await ask_registrars(subject)).findings();
   }
   keep_existing(found);
   co_return found;
 }
 
 os::Task<Findings> Seeds::survey(Subject subject, std::chrono::milliseconds time) {
+  if (!may_survey_) fail(Cause::kUnavailable, "it is not worth asking every recorder");
   Survey request;
-  *request.mutable_subject() = std::move(subject);
+  *request.mutable_subject() = subject;
   request.set_time_ms(time.count());
-  return ask(std::move(request), time + kFindPatience);
+  Survey::Reply reply = co_await ask(std::move(request), time);
+  co_await ask_the_silent(std::move(subject), *reply.mutable_findings());
+  co_return std::move(*reply.mutable_findings());
 }
 
-// One that has just started, or is cut off, answers at once and unconfirmed. Another may do better.
 os::Task<GetStanding::Reply> Seeds::ask_ledger(GetStanding request) {
-  constexpr size_t kMostAsked = 4;
-  GetStanding::Reply best;
-  if (empty()) co_return best;
-  std::vector<os::Address> seeds = any_.in_turn();
-  seeds.resize(std::min(seeds.size(), kMostAsked));
-  const std::function<os::Task<bool>(size_t)> ask_one = [&](size_t turn) {
-    return confirm_standing(call(host_, seeds[turn], request, kTimeForOtherSeeds), best);
-  };
-  co_await ask_any(host_, seeds, ask_one, kFindPatience, Hedging::kIfSlow);
-  co_return best;
+  auto standing = co_await os::attempt(ask(std::move(request), {}));
+  co_return standing ? std::move(*standing) : GetStanding::Reply();
 }
 
 os::Task<GetStanding::Reply> Seeds::standing_of(Bytes mark) {

@@ -122,6 +122,14 @@ os::Task<LocateSteps::Reply> look_up_steps(Seeds& seeds, Findings found, LocateS
     fail(Cause::kInvalid, "the first step is after the last");
   os::Host& host = seeds.host();
   const SessionId id(found.matches(0).id());
+  // What clients sent has one copy, and nothing shows that it is lacking. So the registrars' word,
+  // which may leave any holder out, will not do. A gateway goes by the recorders' own reports.
+  const bool asks_everybody = request.every_piece() && caller == Locating::kCommand;
+  if (asks_everybody && !is_survey(found)) {
+    auto all =
+        co_await os::attempt(seeds.survey(subject_of(id.hex(), Subject::SESSION), kSurveyInDoubt));
+    all ? merge(found, *all) : found.set_silent(seeds.copies());
+  }
   const os::Time deadline = host.loop.now() + kLongestFlight;
   Listing listing = co_await ask_recorders(host, found.matches(0), request, lane);
   while (listing.may_be_in_flight() && host.loop.now() < deadline) {
@@ -129,7 +137,7 @@ os::Task<LocateSteps::Reply> look_up_steps(Seeds& seeds, Findings found, LocateS
     listing = co_await ask_recorders(host, found.matches(0), request, lane);
   }
   // A survey names no holder that is silent. A gateway knows which of the silent are holders.
-  if (request.every_piece() && caller == Locating::kCommand && is_survey(found))
+  if (asks_everybody)
     listing.reply.set_silent_holders(listing.reply.silent_holders() + found.silent());
   // Steps that should have come by now may have gone to a recorder that the room has moved to.
   if (listing.is_whole() || (listing.has_all_that_ran() && !listing.may_be_in_flight()))

@@ -284,6 +284,7 @@ class Recorder::Service {
     route_to_member<ledger::Canvass, ledger::Submit, ledger::Pull, ledger::Watch,
                     protocol::CatchUp>(kServers);
     route_to_member<PassJoin>(kServers);
+    route_to_member<ledger::WatchMany, ledger::RelayWatch, ledger::RenewLease>(kServers);
     route_to_directory<protocol::Place>(kAnyone);
     route_to_directory<protocol::Find, protocol::Survey>(kReaders);
     route_to_directory<protocol::Gossip, protocol::Announce, protocol::AskRegistrar,
@@ -497,6 +498,7 @@ class Recorder::Service {
     for (;;) {
       co_await store_->verify(store_->holds.of_mark(mark));
       protocol::ListHolds::Reply reply = list_holds(*store_, mark, host_.loop.now());
+      if (auto vouch = member_->vouch_for(mark)) *reply.mutable_vouch() = std::move(*vouch);
       const auto awaited =
           request.wait_for_splits() ? format::Hold::SPLITS : format::Hold::SHORTCUT;
       if (reply.settled() || (request.arriving_will_do() && reply.has_arriving()) ||

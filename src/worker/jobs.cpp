@@ -98,7 +98,9 @@ void Jobs::work(const Job& job, const std::vector<os::Address>& addresses,
                 const std::stop_token& cancelled, const schedule::Play& play) const {
   os::RealHost real(settings_.credentials);
   protocol::Gateways gateways(real.host(), addresses);
-  protocol::Directory directory(real.host(), gateways, settings_);
+  protocol::Settings settings = settings_;
+  settings.cache = is_disk_hung() ? "" : cache_folder();
+  protocol::Directory directory(real.host(), gateways, settings);
   WorkTime worked(std::chrono::steady_clock::now());
   const auto keep_within_bounds = [&](Step /*reached*/, StepRange steps) {
     if (cancelled.stop_requested()) fail(Cause::kUnavailable, "this worker is stopping");

@@ -111,6 +111,7 @@ rerun::TrialResult play(PlayInput input) {
       protocol::restore_settings({input.settings().begin(), input.settings().end()});
   // The caller names the recorders, so they are shown only the caller's own token.
   settings.credentials.token = input.token();
+  settings.cache = input.cache();
   os::RealHost real(settings.credentials);
   protocol::Gateways gateways(real.host(), {input.gateways().begin(), input.gateways().end()});
   protocol::Directory directory(real.host(), gateways, settings);

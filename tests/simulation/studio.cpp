@@ -136,6 +136,7 @@ void Studio::start(Node& node) {
   node.process.reset();
   node.process = std::make_unique<sim::Process>(universe, node.machine, node.role);
   node.process->calendar_error = std::chrono::seconds(universe.random().below(20'000)) - 10'000s;
+  if (shape.calendars_agree) node.process->calendar_error = {};
   node.boot(*node.process);
 }
 

@@ -21,7 +21,8 @@ struct Shape {
   double mark_share = 0.5;
   os::Duration tombstone_recency = protocol::kTombstoneRecency;
   ledger::Options ledger;
-  os::Path gateway_data;  // Empty: a gateway forgets all when it restarts.
+  os::Path gateway_data;         // Empty: a gateway forgets all when it restarts.
+  bool calendars_agree = false;  // Without that, nobody takes a holder's vouch.
   size_t small_fleet = recorder::RecorderOptions().small_fleet;  // 0 gives any fleet registrars.
   // If there are any, rooms have recipes, of which some make another world.
   unsigned machines_with_workers = 0;

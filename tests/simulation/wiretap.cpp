@@ -41,8 +41,8 @@ void Wiretap::on_reply(const Call& call, const Bytes& frame) {
                                      (fingerprint ^ time) + frame.size());
   if (frame.front() != 0) return;
   if (request_in<LocateSteps>(call.payload)) referee_.reach("steps were located");
-  dispatch<Store, Remake, MakeChunks, Keep, Append, ledger::Canvass, ledger::Submit, DropSpares,
-           Inventory, SearchMarks>(call, frame);
+  dispatch<Store, Remake, MakeChunks, Keep, Append, ListHolds, ledger::Canvass, ledger::Submit,
+           DropSpares, Inventory, SearchMarks>(call, frame);
 }
 
 sim::Storage& Wiretap::disk_of(const os::Address& recorder) {
@@ -210,6 +210,17 @@ void Wiretap::on(const Call& call, const Inventory& inventory, const Inventory::
   }
   if (!inventory.usage().trouble().empty()) referee_.was_full[recorder] = studio_.universe.now();
   evicted_bytes_[recorder] = inventory.usage().counters().at("evicted_bytes");
+}
+
+// Rule 38, whether or not the asker goes by it. No steady clock stands still here.
+void Wiretap::on(const Call& /*call*/, const ListHolds& question, const ListHolds::Reply& reply) {
+  const MarkId mark(question.mark());
+  if (!reply.has_vouch() || !referee_.promises.contains(mark)) return;
+  referee_.reach("a holder vouched for a mark");
+  const auto is_held = [](Registers& state) { return state["state"].empty(); };
+  referee_.record(
+      mark,
+      {.text = "vouch", .began = studio_.universe.now(), .apply = is_held, .only_reads = true});
 }
 
 void Wiretap::on(const Call& call, const SearchMarks& /*search*/, const SearchMarks::Reply& reply) {

@@ -32,6 +32,8 @@ class Wiretap {
   void on(const Call& call, const protocol::DropSpares& drop, const protocol::DropSpares::Reply&);
   void on(const Call& call, const protocol::Inventory& inventory,
           const protocol::Inventory::Reply& reply);
+  void on(const Call& call, const protocol::ListHolds& question,
+          const protocol::ListHolds::Reply& reply);
   void on(const Call& call, const protocol::SearchMarks&,
           const protocol::SearchMarks::Reply& reply);
 

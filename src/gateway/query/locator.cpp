@@ -196,6 +196,7 @@ os::Task<LocateMark::Reply> Locator::locate(LocateMark request) {
   const Subject subject = protocol::subject_of(request.mark(), Subject::MARK);
   for (const os::Time deadline = host_.loop.now() + kRestartTime;;) {
     protocol::Seeds seeds = any_recorders();
+    if (request.background()) seeds.forbid_surveys();
     Findings found = co_await find(seeds, subject);
     os::Task<protocol::GetStanding::Reply> standing = standing_of(MarkId(found.matches(0).id()));
     auto located = co_await os::attempt(

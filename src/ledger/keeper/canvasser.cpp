@@ -96,6 +96,10 @@ os::Task<> Canvasser::ask(std::shared_ptr<Round> round, int seat) {
   if (!leader.empty() && leader != self_.address()) round->has_rival = true;
   if (!reply->agreed()) co_return;
   round->agreeing.insert(seat);
+  if (!reply->has_others_leases_ms()) result.all_know_leases = false;
+  result.others_leases_end =
+      std::max(result.others_leases_end,
+               host_.loop.now() + std::chrono::milliseconds(reply->others_leases_ms()));
   round->tally.add(reply->known().recorder());
   if (reply->has_vote() &&
       (!result.highest_vote || reply->vote().ballot() > result.highest_vote->ballot()))

@@ -25,6 +25,8 @@ class Canvasser {
     std::string why_not;  // Empty if another leader or a later entry is the reason.
     Ballot highest_promise;
     std::optional<Vote> highest_vote;
+    bool all_know_leases = true;  // These two are of those that agreed.
+    os::Time others_leases_end = os::Time::min();
   };
   // The request's head and sender are filled in. `given_up` is as in Submit.
   os::Task<Result> canvass(Canvass request, std::vector<Bytes> given_up);

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 
 constexpr os::Duration kChorePeriod = 1s;
 constexpr os::Duration kWatchLife = 30s;
+// For the watches of one call, whose waits differ only by rounding.
+constexpr os::Duration kTimeToEndTogether = 2ms;
 // A server that disputes a ledger says so again within this time.
 constexpr os::Duration kDisputeLife = 2s;
 // A rebuild leaves out this many entries, so that the versions of lost ones are never used again.
@@ -31,12 +33,16 @@ Keeper::Keeper(os::Host& host, const Options& options, unsigned copies,
       replica_(host, options, storage_, client),
       voter_(host.loop, self, space, storage_, replica_, client),
       leader_(host, options, copies, self, replica_, voter_, client),
-      watches_(host, replica_),
+      lessee_(host, replica_, voter_,
+              {[this](const MarkId& mark) { watches_.note_recall(mark); },
+               [this](const MarkId& mark) { return watches_.is_vouched_for(mark); }}),
+      watches_(host, replica_, lessee_),
       handing_over_(host.loop),
       tasks_(host.loop) {
   replica_.on_entry = std::bind_front(&Watches::note, &watches_);
   replica_.on_break = [this] {
     watches_.end_before(os::kNever);
+    lessee_.give_up();
     rescue_superseded_rows();
   };
 }
@@ -49,11 +55,13 @@ os::Task<> Keeper::open() {
 void Keeper::start() {
   client_.learn(self_);
   leader_.start();
+  lessee_.start();
   tasks_.spawn(keep_house());
 }
 
 void Keeper::stop() {
   leader_.stop();
+  lessee_.stop();
   tasks_.cancel();
 }
 
@@ -64,8 +72,7 @@ const Head& Keeper::newest_head() const {
 
 os::Task<Submit::Reply> Keeper::answer(protocol::Caller caller, Submit request) {
   client_.learn(request.known());
-  if (outranks(request.known(), client_.keepers()) ||
-      (host_.loop.now() < disputed_until_ && disputed_ == client_.keepers().lineage())) {
+  if (outranks(request.known(), client_.keepers()) || is_disputed()) {
     Submit::Reply refusal;
     refusal.set_why_not(
         "recorders have lost an earlier ledger, which a silent one may still have; start every "
@@ -100,6 +107,31 @@ os::Task<Watch::Reply> Keeper::answer(Watch request) {
   Watch::Reply reply = co_await watches_.answer(std::move(request));
   *reply.mutable_known() = whereabouts();
   co_return reply;
+}
+
+os::Task<WatchMany::Reply> Keeper::answer(WatchMany request) {
+  os::Group<int, Watch::Reply> watches(host_.loop);
+  for (int place = 0; place < request.watches_size(); ++place)
+    watches.add(place, watches_.answer(std::move(*request.mutable_watches(place))));
+  WatchMany::Reply reply;
+  os::Time deadline = os::kNever;
+  while (auto finished = co_await watches.next(deadline)) {
+    deadline = host_.loop.now() + kTimeToEndTogether;
+    WatchMany::Reply::Part& part = *reply.add_parts();
+    part.set_place(finished->key);
+    if (finished->outcome) *part.mutable_reply() = std::move(*finished->outcome);
+  }
+  *reply.mutable_known() = whereabouts();
+  co_return reply;
+}
+
+os::Task<RenewLease::Reply> Keeper::answer(RenewLease request) {
+  if (is_disputed()) fail(Cause::kUnavailable, "this ledger is disputed");
+  return leader_.answer(std::move(request));
+}
+
+bool Keeper::is_disputed() const {
+  return host_.loop.now() < disputed_until_ && disputed_ == client_.keepers().lineage();
 }
 
 void Keeper::hear_dispute(const Lineage& disputed) {

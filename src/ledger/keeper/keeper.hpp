@@ -22,6 +22,8 @@ class Keeper {
   os::Task<Submit::Reply> answer(protocol::Caller caller, Submit request);
   os::Task<Pull::Reply> answer(Pull request);
   os::Task<Watch::Reply> answer(Watch request);
+  os::Task<WatchMany::Reply> answer(WatchMany request);
+  os::Task<RenewLease::Reply> answer(RenewLease request);
 
   // As in FindLedger.
   void hear_dispute(const Lineage& disputed);
@@ -40,6 +42,7 @@ class Keeper {
  private:
   os::Task<> start_lineage(Lineage lineage, uint64_t first_entry, int64_t unix_ms);
   os::Task<> keep_house();
+  bool is_disputed() const;
   bool has_spare_rows() const;
   void rescue_superseded_rows();
 
@@ -52,6 +55,7 @@ class Keeper {
   Replica replica_;
   Voter voter_;
   Leader leader_;
+  Lessee lessee_;
   Watches watches_;
   Lineage rescued_;                       // The last whose rows were handed over.
   std::optional<Lineage> last_replaced_;  // By a rebuild here.

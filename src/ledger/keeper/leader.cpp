@@ -4,6 +4,7 @@
 
 #include "base/log.hpp"
 #include "ledger/judge.hpp"
+#include "ledger/leases.hpp"
 #include "ledger/row_value.hpp"
 #include "ledger/rows.hpp"
 #include "ledger/timing.hpp"
@@ -65,7 +66,8 @@ os::Task<Submit::Reply> Leader::answer(protocol::Caller caller, Submit request) 
     if (may_stand && is_leaderless) pending->reply.set_why_not(why_no_quorum_);
     co_return pending->reply;
   }
-  if (queue_.size() >= kMostWaiting) fail(Cause::kUnavailable, "the ledger is too busy; try again");
+  if (queue_.size() + held_back_.size() >= kMostWaiting)
+    fail(Cause::kUnavailable, "the ledger is too busy; try again");
   queue_.insert(gives_up ? queue_.begin() : queue_.end(), pending);
   work_.notify();
   while (!pending->is_done && host_.loop.now() < pending->gives_up)
@@ -88,6 +90,8 @@ os::Task<> Leader::keep_standing() {
     const Bytes stood_at = replica_.head().hash();
     const os::Outcome<> stood = co_await os::attempt(stand());
     next_attempt_ = host_.loop.now();
+    lessor_.end_tenure();
+    std::ranges::move(std::exchange(held_back_, {}), std::back_inserter(queue_));
     if (!stood) {
       log::warning("could not lead the ledger", "why", stood.error().what());
       why_no_quorum_ =
@@ -123,8 +127,15 @@ os::Task<> Leader::stand() {
 
   ballot_.set_round(std::max(ballot_.round(), sounded.highest_promise.round()) + 1);
   ballot_.set_draw(host_.random());
+  has_chosen_ = false;
   const Canvasser::Result prepared = co_await canvass(Canvass::PREPARE, given_up);
   if (!prepared.agreed) co_return;
+  // Another can have given leases only after an entry of its own, in a ledger that is established.
+  if (prepared.highest_vote ||
+      (replica_.head().hash() != last_made_ && replica_.head().keepers().established())) {
+    lessor_.wait_out(prepared.others_leases_end);
+    lessor_.wait_out(replica_.seats_known_since() + kLeaseWait);
+  }
   if (prepared.highest_vote) {
     const bool is_chosen = co_await choose(prepared.highest_vote->entry(), given_up);
     if (!is_chosen) co_return;
@@ -143,13 +154,16 @@ os::Task<> Leader::stand() {
     last_led_ = host_.loop.now();
     const uint64_t before = replica_.entry();
     const os::Time next_beat = host_.loop.now() + kHeartbeat;
-    const Batch batch = take_batch();
+    Batch batch = take_batch();
     os::Outcome<bool> settled = co_await os::attempt(settle(batch, recruiter));
     finish(batch, settled && *settled);
     if (!*settled) co_return;
+    if (granting_round_)
+      lessor_.note_round(granting_round_->first, granting_round_->second, replica_.head());
+    take_up_held_back();
     // The others learn that an entry is chosen from the next round.
     if (replica_.entry() == before && queue_.empty() && !recruiter.better_seats())
-      co_await work_.wait_until(std::min(next_beat, next_tick_));
+      co_await work_.wait_until(std::min(std::min(next_beat, next_tick_), lessor_.end_of_wait()));
   }
 }
 
@@ -166,7 +180,7 @@ os::Task<> Leader::keep_pace() {
   }
 }
 
-os::Task<bool> Leader::settle(const Batch& batch, Recruiter& recruiter) {
+os::Task<bool> Leader::settle(Batch& batch, Recruiter& recruiter) {
   if (!is_in_step()) co_return false;
   // If they are on old disks, an entry of theirs would rival those that a third has helped choose.
   // A leader of 0.2.0 leaves `thinned` set when it seats the third.
@@ -184,13 +198,18 @@ os::Task<bool> Leader::settle(const Batch& batch, Recruiter& recruiter) {
     const Canvasser::Result result = co_await canvass(Canvass::HEARTBEAT, given_up_by_first(batch));
     co_return result.agreed;
   }
+  const Lessor::Marks recalled = std::exchange(recalled_for_entry_, {});
   const bool is_chosen = co_await choose(entry, given_up_by_first(batch));
-  if (is_chosen) last_made_ = entry.head().hash();
+  if (is_chosen) {
+    last_made_ = entry.head().hash();
+    has_chosen_ = true;
+    lessor_.end_recalls(recalled);
+  }
   if (is_about_members(entry)) recruiter.note_members_changed();
   co_return is_chosen;
 }
 
-Entry Leader::make_entry(const Batch& batch, const Recruiter& recruiter, bool ticks) {
+Entry Leader::make_entry(Batch& batch, const Recruiter& recruiter, bool ticks) {
   Entry entry;
   Head& head = *entry.mutable_head();
   head.set_previous(replica_.head().hash());
@@ -204,8 +223,7 @@ Entry Leader::make_entry(const Batch& batch, const Recruiter& recruiter, bool ti
   if (head.keepers().established() && clock.time_ms() / 5 * 4 > head.keepers().age_ms())
     head.mutable_keepers()->set_age_ms(clock.time_ms());
 
-  Table table(replica_.rows());
-  Context context{
+  const Context context{
       .entry = clock.entry(),
       .time_ms = clock.time_ms(),
       .unix_ms = clock.unix_ms(),
@@ -219,15 +237,7 @@ Entry Leader::make_entry(const Batch& batch, const Recruiter& recruiter, bool ti
       .origin = head.keepers().lineage().origin(),
       .is_in_use = head.keepers().in_use(),
       .ends_kept = options_.ends_kept};
-  if (ticks) {
-    on_tick(table, context);
-    next_tick_ = host_.loop.now() + (table.writes().empty() ? options_.tick : kBusyTick);
-  }
-  for (const std::shared_ptr<Pending>& pending : batch) {
-    context.proposer_token = pending->token_id;
-    if (pending->request.has_change())
-      pending->reply.set_answer(judge(table, context, pending->request.change()));
-  }
+  const Table table = judge_all(batch, context, ticks);
 
   for (const auto& [key, value] : table.writes()) *entry.add_rows() = to_row(key, value);
   head.set_rows_sum(table.sum());
@@ -236,6 +246,68 @@ Entry Leader::make_entry(const Batch& batch, const Recruiter& recruiter, bool ti
   seat_keepers(head, table, batch, recruiter);
   seal(entry);
   return entry;
+}
+
+// Rule 38: it takes out of the batch whatever would release or widen a mark that a holder may still
+// vouch for.
+Table Leader::judge_all(Batch& batch, Context context, bool ticks) {
+  for (;;) {
+    Table table(replica_.rows());
+    if (ticks) {
+      context.proposer_token.clear();
+      on_tick(table, context);
+      next_tick_ = host_.loop.now() + (table.writes().empty() ? options_.tick : kBusyTick);
+    }
+    for (const std::shared_ptr<Pending>& pending : batch) {
+      context.proposer_token = pending->token_id;
+      if (pending->request.has_change())
+        pending->reply.set_answer(judge(table, context, pending->request.change()));
+    }
+    recalled_for_entry_ = marks_to_recall(replica_.rows(), table.writes());
+    Lessor::Marks vouched_for = recalled_for_entry_;
+    std::erase_if(vouched_for, std::bind_front(&Lessor::recall, &lessor_));
+    if (vouched_for.empty()) return table;
+    hold_back(batch, context, vouched_for);
+  }
+}
+
+void Leader::hold_back(Batch& batch, Context context, const Lessor::Marks& vouched_for) {
+  const auto is_held_back = [](const auto& pending) { return !pending->recalled.empty(); };
+  for (const std::shared_ptr<Pending>& pending : batch) {
+    pending->reply.clear_answer();
+    pending->recalled.clear();
+    if (!pending->request.has_change()) continue;
+    Table alone(replica_.rows());
+    context.proposer_token = pending->token_id;
+    std::ignore = judge(alone, context, pending->request.change());
+    std::ranges::set_intersection(marks_to_recall(replica_.rows(), alone.writes()), vouched_for,
+                                  std::inserter(pending->recalled, pending->recalled.end()));
+  }
+  // They do it only together.
+  if (std::ranges::none_of(batch, is_held_back)) {
+    for (const std::shared_ptr<Pending>& pending : batch) {
+      if (pending->request.has_change()) pending->recalled = vouched_for;
+    }
+  }
+  std::ranges::copy_if(batch, std::back_inserter(held_back_), is_held_back);
+  const size_t held = std::erase_if(batch, is_held_back);
+  TICKREC_ASSERT(held > 0);  // A tick purges only what is in the bin.
+}
+
+void Leader::take_up_held_back() {
+  std::erase_if(held_back_, [this](const std::shared_ptr<Pending>& pending) {
+    std::erase_if(pending->recalled, std::bind_front(&Lessor::recall, &lessor_));
+    if (!pending->recalled.empty() && host_.loop.now() < pending->gives_up) return false;
+    queue_.push_back(pending);
+    return true;
+  });
+}
+
+// Until it has chosen an entry, an earlier leader's release may yet be chosen.
+bool Leader::may_grant() const {
+  const Keepers& keepers = replica_.head().keepers();
+  return has_chosen_ && lessor_.has_waited() && keepers.established() &&
+         keepers.seats_size() >= fewest_keepers(copies_);
 }
 
 void Leader::seat_keepers(Head& head, const Table& table, const Batch& batch,
@@ -290,10 +362,16 @@ os::Task<Canvasser::Result> Leader::canvass(Canvass::Kind kind, std::vector<Byte
   request.set_kind(kind);
   if (kind != Canvass::SOUND_OUT) *request.mutable_ballot() = ballot_;
   if (entry != nullptr) *request.mutable_entry() = *entry;
+  request.set_lessor(lessor_.id());
+  const bool grants = kind != Canvass::SOUND_OUT && given_up.empty() && may_grant();
+  request.set_grants(grants);
+  const std::pair began(host_.loop.now(), canvasser_.agreed_unix_ms(host_.loop.unix_ms()));
   TICKREC_ASSERT(is_in_step() && (entry == nullptr || entry->head().previous() == led_from_));
   Canvasser::Result result = co_await canvasser_.canvass(std::move(request), std::move(given_up));
   why_no_quorum_ = result.why_not;
   result.agreed = result.agreed && is_in_step();
+  granting_round_.reset();
+  if (grants && result.agreed && result.all_know_leases) granting_round_ = began;
   co_return result;
 }
 
@@ -317,6 +395,7 @@ std::string Leader::why_too_few(const Submit& request) const {
 
 // A change that gives keepers up has a smaller quorum, and so an entry to itself.
 Leader::Batch Leader::take_batch() {
+  take_up_held_back();
   Batch batch;
   for (uint64_t bytes = 0;
        !queue_.empty() && batch.size() < kMostInBatch && bytes < kMostBatchBytes;) {

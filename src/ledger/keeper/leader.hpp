@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "ledger/keeper/lessor.hpp"
 #include "ledger/keeper/recruiter.hpp"
 #include "os/allowance.hpp"
 #include "protocol/access.hpp"
@@ -22,6 +23,9 @@ class Leader {
 
   // The reply has no `read` unless this keeper led, and a quorum agreed.
   os::Task<Submit::Reply> answer(protocol::Caller caller, Submit request);
+  os::Task<RenewLease::Reply> answer(RenewLease request) {
+    return lessor_.answer(std::move(request));
+  }
 
  private:
   struct Pending {
@@ -30,6 +34,7 @@ class Leader {
     os::Time gives_up;
     Submit::Reply reply;
     bool is_done = false;
+    Lessor::Marks recalled;  // While it is held back.
   };
   using Batch = std::vector<std::shared_ptr<Pending>>;
 
@@ -37,8 +42,12 @@ class Leader {
   os::Time time_to_stand() const;
   os::Task<> stand();
   os::Task<> keep_pace();
-  os::Task<bool> settle(const Batch& batch, Recruiter& recruiter);
-  Entry make_entry(const Batch& batch, const Recruiter& recruiter, bool ticks);
+  os::Task<bool> settle(Batch& batch, Recruiter& recruiter);
+  Entry make_entry(Batch& batch, const Recruiter& recruiter, bool ticks);
+  Table judge_all(Batch& batch, Context context, bool ticks);
+  void hold_back(Batch& batch, Context context, const Lessor::Marks& vouched_for);
+  void take_up_held_back();
+  bool may_grant() const;
   void seat_keepers(Head& head, const Table& table, const Batch& batch,
                     const Recruiter& recruiter) const;
   os::Task<bool> choose(const Entry& entry, std::vector<Bytes> given_up);
@@ -73,6 +82,12 @@ class Leader {
   os::Time crowded_until_ = os::Time::min();
   os::Signal work_;
   os::Signal finished_;
+  Batch held_back_;                   // Until their marks are recalled.
+  Lessor::Marks recalled_for_entry_;  // That was made last.
+  Lessor lessor_{host_, work_};
+  bool has_chosen_ = false;  // An entry of its own, under `ballot_`.
+  // The start of the last round, by both clocks, if leases may be counted from it.
+  std::optional<std::pair<os::Time, int64_t>> granting_round_;
   os::Scope tasks_;
 };
 

@@ -67,6 +67,7 @@ void Replica::append(const Entry& chosen, os::Time made) {
   }
   storage_.write(record);
   head_made_ = made;
+  if (head().keepers().since() == entry()) seats_known_since_ = host_.loop.now();
   client_.learn(head().keepers());
   changed_.notify();
   // The entries that come with a snapshot may lack rows.
@@ -117,7 +118,7 @@ void Replica::start_over(const Stored& record) {
   storage_.write(record);
   recent_.clear();
   recent_bytes_ = 0;
-  head_made_ = host_.loop.now();
+  seats_known_since_ = head_made_ = host_.loop.now();
   changed_.notify();
 }
 

@@ -27,6 +27,8 @@ class Replica {
   bool is_superseded() const;
   // The head's clocks, moved on by the time for which it has been known here (rule 29).
   protocol::LedgerClock clock() const;
+  // The keepers before the head's have held no round since, and so their leases count from then.
+  os::Time seats_known_since() const { return seats_known_since_; }
 
   // `chosen` must follow the head. `made` is no earlier than the reading of its clock.
   void append(const Entry& chosen, os::Time made);
@@ -62,6 +64,7 @@ class Replica {
   Storage& storage_;
   Client& client_;
   os::Time head_made_;
+  os::Time seats_known_since_ = head_made_;
   std::deque<Entry> recent_;  // The last is the head's.
   uint64_t recent_bytes_ = 0;
   std::optional<Bytes> next_key_;  // Of a snapshot that is under way.

@@ -16,6 +16,12 @@ os::Task<Canvass::Reply> Voter::answer(Canvass request) {
   // Nothing waits from here until the promise or the vote is made.
   Canvass::Reply reply;
   reply.set_agreed(may_agree(request));
+  if (reply.agreed() && request.grants()) {
+    std::erase_if(leases_end_, [&](const auto& one) { return one.second < loop_.now(); });
+    leases_end_[request.lessor()] = loop_.now() + kLeaseWait;
+  }
+  const os::Duration others_leases = end_of_leases(request.lessor()) - loop_.now();
+  reply.set_others_leases_ms(std::chrono::ceil<std::chrono::milliseconds>(others_leases).count());
   const bool is_binding =
       reply.agreed() && (request.kind() == Canvass::PREPARE || request.kind() == Canvass::ACCEPT);
   if (is_binding) {
@@ -63,9 +69,23 @@ bool Voter::may_agree(const Canvass& request) const {
     return false;
   if (request.kind() == Canvass::RECRUIT) return replica_.entry() >= request.head().clock().entry();
   if (replica_.head().hash() != request.head().hash()) return false;
+  // Rule 38: one of 0.3.0 would not wait for leases to end.
+  if (request.lessor() == 0 &&
+      (request.kind() == Canvass::SOUND_OUT || request.kind() == Canvass::PREPARE) &&
+      (end_of_leases(request.lessor()) > loop_.now() ||
+       replica_.seats_known_since() + kLeaseWait > loop_.now()))
+    return false;
   const bool is_free = leader().empty() || last_followed(request.sender());
   if (request.kind() == Canvass::SOUND_OUT) return is_free;
   return request.ballot() >= storage_.promise() && (is_free || request.kind() != Canvass::PREPARE);
+}
+
+os::Time Voter::end_of_leases(uint64_t but_for_lessor) const {
+  os::Time end = loop_.now();
+  for (const auto& [lessor, until] : leases_end_) {
+    if (lessor == 0 || lessor != but_for_lessor) end = std::max(end, until);
+  }
+  return end;
 }
 
 void Voter::follow(const Canvass& request) {

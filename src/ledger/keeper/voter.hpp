@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ledger/keeper/replica.hpp"
+#include "ledger/leases.hpp"
 
 namespace tickrec::ledger {
 
@@ -32,6 +33,7 @@ class Voter {
  private:
   os::Task<> draw_level(const Canvass& request);
   bool may_agree(const Canvass& request) const;
+  os::Time end_of_leases(uint64_t but_for_lessor) const;
   void follow(const Canvass& request);
 
   os::Loop& loop_;
@@ -42,6 +44,9 @@ class Voter {
   Client& client_;
   protocol::RecorderInfo leader_;
   os::Time leader_heard_ = os::Time::min();
+  // When the leases that it has agreed to end, by their lessors. Under 0 are those from before it
+  // started, which its disk need not know of.
+  std::map<uint64_t, os::Time> leases_end_{{0, loop_.now() + kLeaseWait}};
 };
 
 }  // namespace tickrec::ledger

@@ -1,5 +1,7 @@
 #include "ledger/keeper/watches.hpp"
 
+#include "ledger/leases.hpp"
+#include "ledger/reads.hpp"
 #include "ledger/row_value.hpp"
 #include "ledger/rows.hpp"
 #include "ledger/timing.hpp"
@@ -9,6 +11,10 @@ namespace {
 
 constexpr int kMostRows = 2'000;
 constexpr std::chrono::milliseconds kLongestWait = std::chrono::seconds(10);
+
+// Among the untold keys, this stands for the word on a mark. No row has it.
+constexpr BytesView kWords = "l/";
+Bytes word_key(const MarkId& mark) { return row_key(kWords, mark.view()); }
 
 }  // namespace
 
@@ -32,12 +38,43 @@ os::Task<Watch::Reply> Watches::answer(Watch request) {
   *reply.mutable_clock() = replica_.clock();
   const Table table(replica_.rows());
   for (auto& [key, told_in] : watcher->untold) {
-    reply.set_more(reply.rows_size() == kMostRows);
+    reply.set_more(reply.rows_size() + reply.words_size() == kMostRows);
     if (reply.more()) break;
-    *reply.add_rows() = to_row(key, table.get(key));
+    if (key.starts_with(kWords)) {
+      add_word(*watcher, mark_in(key), reply);
+    } else {
+      *reply.add_rows() = to_row(key, table.get(key));
+    }
     told_in = reply.number();
   }
+  if (watcher->wants_lease && !reply.more() && lessee_.until() > loop_.now()) {
+    watcher->leased_until = std::max(watcher->leased_until, lessee_.until());
+    *reply.mutable_lease() = lease_until(lessee_.until(), lessee_.until_unix_ms(), asked);
+  }
   co_return reply;
+}
+
+void Watches::add_word(const Watcher& watcher, const MarkId& mark, Watch::Reply& reply) const {
+  Watch::Reply::Word& word = *reply.add_words();
+  word.set_mark(mark.bytes());
+  if (!watcher.marks.contains(mark) || lessee_.is_recalled(mark)) return;
+  const auto read = std::bind_front(&Replica::read, &replica_);
+  if (std::optional<protocol::Vouch> vouch = vouch_for(mark, read))
+    *word.mutable_vouch() = std::move(*vouch);
+}
+
+void Watches::note_recall(const MarkId& mark) { tell_holders(mark, word_key(mark)); }
+
+bool Watches::is_vouched_for(const MarkId& mark) const {
+  for (auto holder = holders_.lower_bound({mark, {}});
+       holder != holders_.end() && holder->first == mark; ++holder) {
+    const Watcher& watcher = *watchers_.at(holder->second);
+    if (!has_ended(watcher.leased_until, loop_.now()) && watcher.untold.contains(word_key(mark)))
+      return true;
+  }
+  return std::ranges::any_of(ended_, [&](const std::shared_ptr<Watcher>& watcher) {
+    return !has_ended(watcher->leased_until, loop_.now()) && watcher->marks.contains(mark);
+  });
 }
 
 std::shared_ptr<Watches::Watcher> Watches::renew(const Watch& request) {
@@ -48,6 +85,7 @@ std::shared_ptr<Watches::Watcher> Watches::renew(const Watch& request) {
     if (known != watchers_.end()) end(recorder);
     Watcher& added = *(watchers_[recorder] = std::make_shared<Watcher>(loop_));
     added.watch = request.watch();
+    added.wants_lease = request.wants_lease();
     added.first_reply = replies_ + 1;
     tell(added, member_key(recorder));
     tell_all_under(added, kTokenRows);
@@ -63,6 +101,7 @@ std::shared_ptr<Watches::Watcher> Watches::renew(const Watch& request) {
   watcher->renewed = loop_.now();
   if (request.heard() != 0)
     std::erase_if(watcher->untold, [&](const auto& key) { return key.second == request.heard(); });
+  lessee_.note_progress();
   for (const Bytes& id : request.dropped()) {
     watcher->marks.erase(MarkId(id));
     holders_.erase({MarkId(id), recorder});
@@ -71,6 +110,7 @@ std::shared_ptr<Watches::Watcher> Watches::renew(const Watch& request) {
     const MarkId mark(id);
     watcher->marks.insert(mark);
     holders_.emplace(mark, recorder);
+    tell(*watcher, word_key(mark));
     tell(*watcher, bin_key(mark));
     tell_all_under(*watcher, purge_key(mark));
     tell_all_under(*watcher, row_key(kWithdrawalRows, id));
@@ -88,15 +128,23 @@ void Watches::note(const Entry& chosen) {
     } else if (key.starts_with(kTokenRows) || key.starts_with(kCertificateRows)) {
       for (const auto& [recorder, watcher] : watchers_) tell(*watcher, key);
     } else if (key.starts_with(kBinRows) || (ends_holds && row.has_value())) {
-      const MarkId mark = mark_in(key);
-      for (auto holder = holders_.lower_bound({mark, {}});
-           holder != holders_.end() && holder->first == mark; ++holder)
-        tell(*watchers_.at(holder->second), key);
+      tell_holders(mark_in(key), key);
+      tell_holders(mark_in(key), word_key(mark_in(key)));
+    } else if (key.starts_with(kMarkRows)) {
+      // Whatever could not wait has been recalled.
+      tell_holders(mark_in(key), word_key(mark_in(key)), /*is_urgent=*/false);
     }
   }
 }
 
+void Watches::tell_holders(const MarkId& mark, const Bytes& key, bool is_urgent) {
+  for (auto holder = holders_.lower_bound({mark, {}});
+       holder != holders_.end() && holder->first == mark; ++holder)
+    tell(*watchers_.at(holder->second), key, is_urgent);
+}
+
 void Watches::end_before(os::Time time) {
+  std::erase_if(ended_, [&](const auto& one) { return has_ended(one->leased_until, loop_.now()); });
   for (auto next = watchers_.begin(); next != watchers_.end();) {
     const auto& [recorder, watcher] = *next++;
     if (watcher->renewed < time) end(recorder);
@@ -108,6 +156,7 @@ void Watches::end(RecorderId recorder) {
   for (const MarkId& mark : watcher.marks) holders_.erase({mark, recorder});
   watcher.has_ended = true;
   watcher.news.notify();
+  if (!has_ended(watcher.leased_until, loop_.now())) ended_.push_back(watchers_.at(recorder));
   watchers_.erase(recorder);
 }
 
@@ -118,9 +167,10 @@ void Watches::tell_all_under(Watcher& watcher, BytesView prefix) const {
     tell(watcher, row->first);
 }
 
-void Watches::tell(Watcher& watcher, const Bytes& key) {
+void Watches::tell(Watcher& watcher, const Bytes& key, bool is_urgent) {
+  if (key.starts_with(kWords) && !watcher.wants_lease) return;
   watcher.untold[key] = 0;
-  watcher.news.notify();
+  if (is_urgent) watcher.news.notify();
 }
 
 }  // namespace tickrec::ledger

@@ -7,8 +7,9 @@
 namespace tickrec::protocol {
 
 // How long a lease lasts, from the start of a round of its leader. A release waits this long for a
-// silent holder. Running servers of different releases rely on it, so it must never grow.
-constexpr std::chrono::milliseconds kLeaseTerm{2750};
+// silent holder or a lost leader. Running servers of different releases rely on it, so it must
+// never grow.
+constexpr std::chrono::milliseconds kLeaseTerm{2250};
 // Whoever waits for a lease to end adds this, for clocks that differ.
 constexpr std::chrono::milliseconds kLeaseMargin{250};
 

@@ -57,7 +57,19 @@ Directory::Directory(os::Host& host, Store& store, const protocol::RecorderInfo&
 
 os::Task<protocol::Find::Reply> Directory::answer(protocol::Find request) {
   protocol::Find::Reply reply;
-  *reply.mutable_findings() = co_await find(request.subject());
+  if (request.only_here()) {
+    *reply.mutable_findings() = co_await find_here(request.subject());
+    reply.set_only_here(true);
+    co_return reply;
+  }
+  reply = co_await ask_registrars(request.subject());
+  if (overlay_.is_small()) co_return reply;
+  std::vector<os::Address> heard;
+  for (const auto& [distance, link] : overlay_.links()) {
+    if (!link.silent) heard.push_back(link.address);
+  }
+  reply.set_cut_off(2 * heard.size() < overlay_.links().size());
+  if (request.wants_members()) reply.mutable_members()->Add(heard.begin(), heard.end());
   co_return reply;
 }
 
@@ -97,10 +109,21 @@ os::Task<protocol::GetLoad::Reply> Directory::answer(protocol::GetLoad /*request
 }
 
 os::Task<Findings> Directory::find(Subject subject) {
+  protocol::Find::Reply reply = co_await ask_registrars(std::move(subject));
+  co_return std::move(*reply.mutable_findings());
+}
+
+os::Task<protocol::Find::Reply> Directory::ask_registrars(Subject subject) {
   const IdRange range(subject);
   if (roster_.size() < copies_)
     fail(Cause::kUnavailable, "this recorder does not know the others yet");
-  if (overlay_.is_small()) co_return co_await surveyor_.survey(std::move(subject), kSmallFindTime);
+  protocol::Find::Reply reply;
+  Findings& found = *reply.mutable_findings();
+  if (overlay_.is_small()) {
+    found = co_await surveyor_.survey(std::move(subject), kSmallFindTime);
+    co_return reply;
+  }
+  const os::Time began = host_.loop.now();
   os::Group<unsigned, AskRegistrar::Reply> calls(host_.loop);
   for (unsigned registrar = 0; registrar < kRegistrars; ++registrar) {
     AskRegistrar request;
@@ -109,13 +132,18 @@ os::Task<Findings> Directory::find(Subject subject) {
     *request.mutable_subject() = subject;
     calls.add(registrar, answer(std::move(request)));
   }
-  Findings found;
+  unsigned late = 0;
   while (!has_every_holder(found)) {
     auto finished = co_await calls.next();
     if (!finished) break;
     if (finished->outcome) protocol::merge(found, finished->outcome->findings());
+    // A reply is also empty, but quick, for a prefix that is too short.
+    if (!finished->outcome ||
+        (!finished->outcome->has_findings() && host_.loop.now() > began + kFindTime / 2))
+      ++late;
   }
-  co_return found;
+  reply.set_late(2 * late > kRegistrars);
+  co_return reply;
 }
 
 os::Task<std::vector<os::Address>> Directory::others_with(Subject subject) {

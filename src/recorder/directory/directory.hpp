@@ -82,6 +82,7 @@ class Directory {
     os::Time heard;
   };
 
+  os::Task<protocol::Find::Reply> ask_registrars(protocol::Subject subject);
   os::Task<protocol::Findings> find_here(protocol::Subject subject);
   os::Task<protocol::AskRegistrar::Reply> read_registry(protocol::AskRegistrar request);
   protocol::GetLoad::Reply load();

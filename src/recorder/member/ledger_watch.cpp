@@ -4,6 +4,7 @@
 
 #include "base/log.hpp"
 #include "ledger/keepers.hpp"
+#include "ledger/leases.hpp"
 #include "ledger/rows.hpp"
 #include "ledger/timing.hpp"
 #include "protocol/rpc.hpp"
@@ -15,7 +16,8 @@ namespace {
 using namespace std::chrono_literals;
 using ledger::Watch;
 
-constexpr std::chrono::milliseconds kNewsWait = 1s;
+// Between two calls that are made at once for a new mark, which is about to be looked up.
+constexpr os::Duration kHurryGap = 100ms;
 constexpr os::Duration kFirstPause = 10ms;
 // A keeper that has no leader may be cut off.
 constexpr os::Duration kLeaderlessPatience = 2s;
@@ -26,19 +28,60 @@ constexpr size_t kMarksInFirstCall = 100;
 }  // namespace
 
 LedgerWatch::LedgerWatch(os::Host& host, Store& store, const protocol::RecorderInfo& self,
-                         const Standing& standing, ledger::Client& client, Owner owner)
+                         const Standing& standing, ledger::Client& client, WatchRoute& route,
+                         Owner owner)
     : host_(host),
       store_(store),
       self_(self),
       standing_(standing),
       client_(client),
+      route_(route),
       owner_(std::move(owner)),
       advanced_(host.loop),
       tasks_(host.loop) {
-  store.changes.on_mark_changed = [this](const MarkId& mark) {
-    if (!keeper_.empty()) changed_.insert(mark);
-  };
+  store.changes.on_mark_changed = std::bind_front(&LedgerWatch::note_change, this);
   tasks_.spawn(run());
+}
+
+// The store is in the middle of a change, so it is read a moment later.
+void LedgerWatch::note_change(const MarkId& mark) {
+  if (keeper_.empty()) return;
+  changed_.insert(mark);
+  if (vouches_.contains(mark) || !has_lease()) return;
+  hurry_timer_ = host_.loop.at(std::max(next_hurry_, host_.loop.now()), [this] {
+    next_hurry_ = host_.loop.now() + kHurryGap;
+    if (!changed_.empty()) stop_waiting_for_news();
+  });
+}
+
+void LedgerWatch::stop_waiting_for_news() {
+  if (!std::exchange(is_waiting_for_news_, false)) return;
+  tasks_.cancel();
+  tasks_.spawn(run());
+}
+
+os::Time LedgerWatch::time_with_sleep() const {
+  return host_.loop.now() + host_.loop.time_asleep();
+}
+
+std::optional<protocol::Vouch> LedgerWatch::vouch_for(const MarkId& mark) const {
+  const auto word = vouches_.find(mark);
+  if (word == vouches_.end() || !has_lease() || standing_.is_fenced() ||
+      lineage_ != client_.keepers().lineage())
+    return std::nullopt;
+  auto vouch = format::parse<protocol::Vouch>(word->second, "a vouch");
+  vouch.set_until_unix_ms(leased_until_unix_ms_);
+  return vouch;
+}
+
+void LedgerWatch::take_lease(const Watch::Reply& reply, os::Time sent) {
+  leased_until_ = ledger::end_of(reply.lease(), sent);
+  leased_until_unix_ms_ = reply.lease().until_unix_ms();
+  for (const Watch::Reply::Word& word : reply.words()) {
+    if (word.mark().size() != MarkId::kSize) continue;
+    vouches_.erase(MarkId(word.mark()));
+    if (word.has_vouch()) vouches_.emplace(word.mark(), word.vouch().SerializeAsString());
+  }
 }
 
 os::Task<> LedgerWatch::catch_up(uint64_t entry, os::Time deadline) {
@@ -53,10 +96,7 @@ os::Task<> LedgerWatch::catch_up(uint64_t entry, os::Time deadline) {
        entry_ < entry || last_whole_call_ < call;) {
     if (host_.loop.now() >= deadline || standing_.is_fenced())
       fail(Cause::kUnavailable, "the recorder does not hear the ledger's keepers");
-    if (std::exchange(is_waiting_for_news_, false)) {
-      tasks_.cancel();
-      tasks_.spawn(run());
-    }
+    stop_waiting_for_news();
     co_await advanced_.wait_until(deadline);
   }
 }
@@ -68,7 +108,10 @@ void LedgerWatch::start_over() {
 }
 
 os::Task<> LedgerWatch::run() {
-  for (protocol::Backoff backoff(kFirstPause, kNewsWait);;) {
+  for (protocol::Backoff backoff(kFirstPause, ledger::kWatchPeriod);;) {
+    // Or those who share a relay would drift apart.
+    if (std::exchange(seats_since_, client_.keepers().since()) != client_.keepers().since())
+      keepers_passed_over_ = 0;
     const os::Address keeper = keeper_after(keepers_passed_over_);
     if (keeper.empty() || standing_.is_fenced()) {
       keeper_.clear();
@@ -84,8 +127,11 @@ os::Task<> LedgerWatch::run() {
     const bool is_listing = request.heard() != 0 && being_sent_.size() > kMarksInFirstCall;
     const os::Duration timeout = std::chrono::milliseconds(request.wait_ms()) +
                                  (is_listing ? ledger::kSyncTime : ledger::kAnswerTime);
-    auto reply = co_await os::attempt(protocol::call(host_, keeper, request, timeout));
+    const os::Time sent = time_with_sleep();
+    auto routed = co_await os::attempt(route_.call(keeper, request, timeout));
     is_waiting_for_news_ = false;
+    if (routed && !*routed) continue;
+    const std::optional<Watch::Reply> reply = routed ? std::move(*routed) : std::nullopt;
     if (reply) client_.learn(reply->known());
     if (!reply || !reply->usable() || reply->known().keepers().lineage() != lineage_ ||
         client_.keepers().lineage() != lineage_) {
@@ -94,6 +140,7 @@ os::Task<> LedgerWatch::run() {
       co_await client_.moved().wait_for(backoff.next(host_.random));
       continue;
     }
+    take_lease(*reply, sent);
     const os::Outcome<> taken = co_await os::attempt(take(*reply));
     if (!taken) {
       log::debug("could not act on the ledger's news", "why", taken.error().what());
@@ -120,12 +167,13 @@ os::Task<> LedgerWatch::seek_keeper_with_leader() {
   if (reply && !reply->known().leader().empty()) keepers_passed_over_ = passed_over;
 }
 
-// Each recorder ranks the keepers in its own way, so few move when one keeper is replaced.
+// Each arc of the ring ranks the keepers in its own way, so few move when one keeper is replaced.
 os::Address LedgerWatch::keeper_after(size_t passed_over) const {
   std::vector<std::pair<Key, os::Address>> ranked;
   for (const protocol::RecorderInfo& seat : client_.keepers().seats())
-    ranked.emplace_back(seat.id() == self_.id() ? 0 : key_of(seat.id() + self_.id()),
-                        client_.address_of(seat));
+    ranked.emplace_back(
+        seat.id() == self_.id() ? 0 : key_of(seat.id() + ledger::big_endian(route_.arc())),
+        client_.address_of(seat));
   if (ranked.empty()) return {};
   std::ranges::sort(ranked);
   return ranked[passed_over % ranked.size()].second;
@@ -139,6 +187,8 @@ void LedgerWatch::start_anew(const os::Address& keeper) {
   watch_.Clear();
   watch_.set_recorder(self_.id());
   watch_.set_watch(host_.random());
+  watch_.set_wants_lease(true);
+  vouches_.clear();
   changed_.clear();
   being_sent_.clear();
   for (const auto& [mark, holds] : store_.holds.by_mark()) changed_.insert(changed_.end(), mark);
@@ -150,14 +200,17 @@ Watch LedgerWatch::next_request() {
   while (!changed_.empty() &&
          being_sent_.size() < (watch_.heard() == 0 ? kMarksInFirstCall : kMarksInCall))
     being_sent_.insert(changed_.extract(changed_.begin()));
-  for (const MarkId& mark : being_sent_)
-    *(store_.holds.by_mark().contains(mark) ? request.add_added() : request.add_dropped()) =
-        mark.bytes();
+  for (const MarkId& mark : being_sent_) {
+    const bool is_here = store_.holds.by_mark().contains(mark);
+    *(is_here ? request.add_added() : request.add_dropped()) = mark.bytes();
+    if (!is_here) vouches_.erase(mark);
+  }
   request.set_entry(newest_told_);
   if (const auto awaited = awaited_entries_.upper_bound(newest_told_);
       awaited != awaited_entries_.end())
     request.set_entry(*awaited);
-  if (changed_.empty() && awaited_entries_.empty()) request.set_wait_ms(kNewsWait.count());
+  if (changed_.empty() && awaited_entries_.empty())
+    request.set_wait_ms(ledger::kWatchPeriod.count());
   return request;
 }
 

@@ -4,11 +4,15 @@
 
 #include "ledger/client.hpp"
 #include "recorder/member/standing.hpp"
+#include "recorder/member/watch_route.hpp"
 
 namespace tickrec::recorder {
 
 // Hears from one keeper of the ledger's rows that concern this recorder, and bins, restores and
 // purges its marks by them. It needs no quorum and no gateway.
+//
+// Rule 38: it vouches for a mark only by a word that this watch has had since it told the keeper of
+// the mark, and only under the lease of the last reply.
 class LedgerWatch {
  public:
   struct Owner {
@@ -20,7 +24,7 @@ class LedgerWatch {
 
   // All of these must outlive it.
   LedgerWatch(os::Host& host, Store& store, const protocol::RecorderInfo& self,
-              const Standing& standing, ledger::Client& client, Owner owner);
+              const Standing& standing, ledger::Client& client, WatchRoute& route, Owner owner);
   ~LedgerWatch() { store_.changes.on_mark_changed = nullptr; }
 
   // It has acted on all up to this entry. 0 until it has first heard a keeper.
@@ -30,9 +34,15 @@ class LedgerWatch {
   os::Task<> catch_up(uint64_t entry, os::Time deadline);
   // For a ledger that has gone back to an earlier entry.
   void start_over();
+  std::optional<protocol::Vouch> vouch_for(const MarkId& mark) const;
 
  private:
+  os::Time time_with_sleep() const;
+  bool has_lease() const { return time_with_sleep() < leased_until_; }
+  void note_change(const MarkId& mark);
+  void stop_waiting_for_news();
   os::Task<> run();
+  void take_lease(const ledger::Watch::Reply& reply, os::Time sent);
   os::Task<> seek_keeper_with_leader();
   os::Address keeper_after(size_t passed_over) const;
   void start_anew(const os::Address& keeper);
@@ -44,6 +54,7 @@ class LedgerWatch {
   const protocol::RecorderInfo& self_;
   const Standing& standing_;
   ledger::Client& client_;
+  WatchRoute& route_;
   Owner owner_;
 
   os::Address keeper_;  // Empty if there is no watch.
@@ -55,6 +66,13 @@ class LedgerWatch {
   std::set<MarkId> being_sent_;
   uint64_t newest_told_ = 0;  // No keeper that is behind this is listened to.
   uint64_t entry_ = 0;
+
+  std::map<MarkId, Bytes> vouches_;          // Serialised.
+  os::Time leased_until_ = os::Time::min();  // By time_with_sleep().
+  int64_t leased_until_unix_ms_ = 0;
+  os::Time next_hurry_ = os::Time::min();
+  os::Timer hurry_timer_;
+  uint64_t seats_since_ = 0;
 
   uint64_t calls_ = 0;
   uint64_t last_whole_call_ = 0;

@@ -72,6 +72,7 @@ os::Task<> Member::open() {
 
 void Member::start() {
   started_ = host_.loop.now();
+  client_.hedging = protocol::Hedging::kNever;
   const StoredStanding& stored = standing_.stored();
   for (const Bytes& digest : stored.revoked_certificates()) host_.network.distrust(digest);
   if (stored.unix_ms() > host_.loop.unix_ms()) gatekeeper_.hear_agreed_time(stored.unix_ms());
@@ -84,7 +85,7 @@ void Member::start() {
       std::ranges::sample(others_.all(), std::back_inserter(asked), kMostFarAsked, host_.random);
     return asked;
   });
-  watch_.emplace(host_, store_, self_, standing_, client_,
+  watch_.emplace(host_, store_, self_, standing_, client_, watch_route_,
                  LedgerWatch::Owner{std::bind_front(&Member::take_cluster_row, this),
                                     std::bind_front(&Member::note_clock, this)});
   joiner_.emplace(host_, self_, client_, others_.delegates());
@@ -200,7 +201,8 @@ ledger::Options Member::ledger_options() const {
 // Its own copy of the ledger, if it has one, is as old as the rest of its disk.
 os::Task<> Member::catch_up() {
   const os::Time deadline = host_.loop.now() + kLongestCatchUp;
-  auto newest = co_await os::attempt(client_.read(protocol::ReadLedger(), kLongestCatchUp));
+  auto newest = co_await os::attempt(
+      client_.read(protocol::ReadLedger(), kLongestCatchUp, protocol::Hedging::kIfSlow));
   if (newest)
     co_await os::attempt(watch_->catch_up(newest->clock().entry(), deadline + kLongestCatchUp));
   is_catching_up_ = false;
@@ -463,6 +465,23 @@ os::Task<ledger::Pull::Reply> Member::answer(Caller, ledger::Pull request) {
 }
 
 os::Task<ledger::Watch::Reply> Member::answer(Caller, ledger::Watch request) {
+  co_await require_keeper();
+  require_unfenced();
+  co_return co_await keeper_.answer(std::move(request));
+}
+
+os::Task<ledger::WatchMany::Reply> Member::answer(Caller, ledger::WatchMany request) {
+  co_await require_keeper();
+  require_unfenced();
+  co_return co_await keeper_.answer(std::move(request));
+}
+
+os::Task<ledger::RelayWatch::Reply> Member::answer(Caller caller, ledger::RelayWatch request) {
+  require_unfenced();
+  return watch_route_.answer(std::move(request), caller.gives_up);
+}
+
+os::Task<ledger::RenewLease::Reply> Member::answer(Caller, ledger::RenewLease request) {
   co_await require_keeper();
   require_unfenced();
   co_return co_await keeper_.answer(std::move(request));

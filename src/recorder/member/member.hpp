@@ -42,6 +42,10 @@ class Member {
   const ledger::Keepers& keepers() const { return client_.keepers(); }
   // As in Inventory.
   uint64_t ledger_entry() const { return watch_->entry(); }
+  // Rule 38. Nothing, unless it has a lease that covers the mark.
+  std::optional<protocol::Vouch> vouch_for(const MarkId& mark) const {
+    return watch_->vouch_for(mark);
+  }
   Revocations& revocations() { return *revocations_; }
   // A member that has been off may have been drained meanwhile. This waits a little for the ledger,
   // and then makes do with having heard any other server. Otherwise it throws kUnavailable.
@@ -58,6 +62,9 @@ class Member {
   os::Task<ledger::Submit::Reply> answer(protocol::Caller caller, ledger::Submit request);
   os::Task<ledger::Pull::Reply> answer(protocol::Caller, ledger::Pull request);
   os::Task<ledger::Watch::Reply> answer(protocol::Caller, ledger::Watch request);
+  os::Task<ledger::WatchMany::Reply> answer(protocol::Caller, ledger::WatchMany request);
+  os::Task<ledger::RelayWatch::Reply> answer(protocol::Caller caller, ledger::RelayWatch request);
+  os::Task<ledger::RenewLease::Reply> answer(protocol::Caller, ledger::RenewLease request);
   os::Task<ledger::ConfirmMove::Reply> answer(protocol::Caller caller, ledger::ConfirmMove request);
   os::Task<ledger::AdmitServer::Reply> answer(protocol::Caller caller, ledger::AdmitServer);
   os::Task<ledger::Rebuild::Reply> answer(protocol::Caller caller, ledger::Rebuild request);
@@ -114,6 +121,7 @@ class Member {
   os::Signal row_changed_;
   Admission admission_;
   std::optional<Revocations> revocations_;
+  WatchRoute watch_route_{host_, self_, client_, options_.ledger.watch_arcs, others_.all};
   std::optional<LedgerWatch> watch_;
   std::optional<BinPurger> purger_;
   std::optional<Joiner> joiner_;

@@ -83,7 +83,7 @@ os::Task<> Revocations::keep_asking() {
   catching_up_until_ = os::Time::min();
   caught_up_.notify();
   for (;;) {
-    co_await os::sleep(host_.loop, kAskingPeriod);
+    co_await os::sleep(host_.loop, host_.budget.paced(kAskingPeriod));
     if (host_.loop.now() >= news_due_ + kNewsOverdue) co_await ask_others();
   }
 }

@@ -32,6 +32,8 @@ ALLOWED = {
         "ledger.Watch": {"server"}, "Enlist": {"server"}, "ListWorkers": READERS,
         "FindDelegates": {"server"}, "Relay": {"server"}, "ReportDirectly": {"server"},
         "Attend": {"server"}, "CheckWorker": {"server"},
+        "ledger.WatchMany": {"server"}, "ledger.RelayWatch": {"server"},
+        "ledger.RenewLease": {"server"},
         "ledger.ConfirmMove": set(), "ledger.Rebuild": set()},  # Not without the cluster's key.
     "gateway": {
         "Place": ROLES, "LocateMark": READERS, "LocateSteps": READERS, "SearchMarks": READERS,

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "ledger/client.hpp"
+#include "os/scope.hpp"
+
+namespace tickrec::recorder {
+
+// Passes the watches of a few neighbours on to their keeper in one call, so that the keepers hear
+// about as many calls in any large fleet (rule 37). It keeps nothing between calls, so a watch may
+// come this way or directly at any time.
+class WatchRelay {
+ public:
+  // `client` must outlive it.
+  WatchRelay(os::Host& host, const ledger::Client& client)
+      : host_(host), client_(client), tasks_(host.loop) {}
+
+  // The reply is empty if the keeper is silent, or unknown here. It throws if that refuses.
+  os::Task<ledger::RelayWatch::Reply> answer(ledger::RelayWatch request, os::Time gives_up);
+
+ private:
+  struct Waiting {
+    explicit Waiting(os::Loop& loop) : arrived(loop.now()), answered(loop) {}
+
+    ledger::Watch watch;
+    os::Time arrived;
+    os::Time due;  // Its wait for news ends then.
+    os::Time gives_up;
+    std::optional<os::Outcome<ledger::Watch::Reply>> outcome;
+    os::Signal answered;
+  };
+  using Batch = std::vector<std::shared_ptr<Waiting>>;
+
+  void queue(const os::Address& keeper, std::shared_ptr<Waiting> waiting);
+  void flush();
+  os::Task<> send(os::Address keeper, Batch batch);
+
+  os::Host& host_;
+  const ledger::Client& client_;
+  os::Time next_tick_;  // All waits end together, so that the next watches come together.
+  std::map<os::Address, Batch> unsent_;  // By their keepers.
+  os::Time flush_due_ = os::kNever;
+  os::Timer flush_timer_;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::recorder
