@@ -269,7 +269,6 @@ def test_a_long_play_has_the_clients_connect_again(desk):
     assert fix["verdict"] == "proved", fix["explanation"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_the_decoder_still_counts_after_a_message_has_differed(desk):
     game = "#include <arpa/inet.h>\nint fd;\nstruct sockaddr_in at;\n" + edited(
         SERVER, "== 10 ? 200 : 1", "== 10 ? 200 : frames == 30 ? 7 : 1",
@@ -286,3 +285,40 @@ def test_the_decoder_still_counts_after_a_message_has_differed(desk):
     proof = desk.json("prove", desk.record(build(desk, game)).file, "--check", check,
                       "--build", build(desk, patch), code=None)
     assert proof["verdict"] != "proved"
+
+
+KEYED = """
+#include <arpa/inet.h>
+#include <tickrec/server.h>
+int position, frames, fd;
+unsigned char key;
+struct sockaddr_in at;
+__attribute__((noipa)) int decode(unsigned char byte) { return byte ^ key; }
+__attribute__((noipa)) void frame(void) {
+  static const unsigned char packets[] = {1, 200 ^ 1, 1 ^ 200, 7 ^ 1, 1 ^ 7};
+  int move = ++frames % 10 == 0 ? decode(packets[frames / 10 - 1]) : 0;
+  if (frames % 10 == 0) tickrec_put_input(1, &move, sizeof move);
+  for (uint32_t player; tickrec_take_input(&player, &move, sizeof move);) {
+    position = move;
+    key = position, sendto(fd, &key, 1, 0, (void*)&at, sizeof at);
+  }
+}
+int main(void) {
+  socklen_t size = sizeof at;
+  at = (struct sockaddr_in){AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+  fd = socket(AF_INET, SOCK_DGRAM, 0);
+  if (bind(fd, (void*)&at, size) || getsockname(fd, (void*)&at, &size)) return 9;
+  while (frames < 55) frame(), tickrec_end_step();
+  tickrec_mark(1, "tester", "");
+}"""
+
+
+def test_a_key_that_has_moved_is_told_from_a_decoder_that_has_changed(desk):
+    """Each packet is keyed by the server's last reply."""
+    check = desk.folder / "keyed.lua"
+    check.write_text("function check(w) expect(w.position < 10) end")
+    prove = "prove", desk.record(build(desk, KEYED)).file, "--check", check, "--build"
+    fix = edited(KEYED, "position = move;", "position = move == 200 ? 0 : move;")
+    desk.tickrec(*prove, build(desk, fix))
+    sprinting = build(desk, edited(fix, "byte ^ key", "(byte ^ key) == 7 ? 14 : byte ^ key"))
+    assert "in step 39" in desk.json(*prove, sprinting, code=INCONCLUSIVE)["explanation"]
