@@ -104,8 +104,7 @@ bool Plays::is_just_before_the_bug(Step step) const {
   return step <= terms_.failure && step + session_.steps_per_second() > terms_.failure;
 }
 
-// A player can leave in each lap only if it can come back, and most have joined long before. A game
-// may take no joins by now, so only a leave that may have set the bug off is worth that.
+// A player can leave in each lap only if it can come back, and most have joined long before.
 void Plays::learn_joins_of_leavers(Recording& recording) {
   Joins known = earlier_joins_;
   std::set<uint32_t> leavers;
@@ -113,7 +112,7 @@ void Plays::learn_joins_of_leavers(Recording& recording) {
     note_joins(record, known);
     for (const Action& action : unpack_actions(record.actions)) {
       if (action.kind == TICKREC_ACTION_LEAVE && !known.contains(action.client) &&
-          is_just_before_the_bug(record.step))
+          record.step <= terms_.failure)
         leavers.insert(action.client);
     }
   }
@@ -268,23 +267,68 @@ PlayResult Plays::try_repeating_the_trigger(Contenders& lane, size_t number) con
   return result.ending.is_failure() ? result : try_repeating_the_visits(lane);
 }
 
-// A player who joins just before the bug, and stays, joins only once in the other long plays. Here
-// it leaves as each lap ends. One who leaves just before the bug comes back, however old its join.
+// A player who joins and stays, or who leaves and joined long ago, does so only once in the other
+// long plays. A game may take no joins by now, so they come back only if they may have set the bug
+// off: if they moved just before it, or if it does not come in its step without their moves.
 PlayResult Plays::try_repeating_the_join(Contenders& lane, size_t number) const {
-  std::set<uint32_t> newcomers;
+  std::map<uint32_t, Step> movers;
   for (const StepRecord& record : window_.records | std::views::drop(1)) {
-    const bool is_near = is_just_before_the_bug(record.step);
     for (const Action& action : unpack_actions(record.actions)) {
-      if (action.kind == TICKREC_ACTION_JOIN && is_near) newcomers.insert(action.client);
-      if (action.kind == TICKREC_ACTION_LEAVE) newcomers.erase(action.client);
+      const bool is_leave = action.kind == TICKREC_ACTION_LEAVE;
+      if (is_leave && !joins_of_leavers_.contains(action.client)) {
+        movers.erase(action.client);
+      } else if ((is_leave || action.kind == TICKREC_ACTION_JOIN) &&
+                 record.step <= terms_.failure) {
+        movers[action.client] = record.step;
+      }
     }
   }
-  if (newcomers.empty() && joins_of_leavers_.empty()) return {};
+  std::set<uint32_t> near, earlier;
+  for (const auto& [client, step] : movers)
+    (is_just_before_the_bug(step) ? near : earlier).insert(client);
+  PlayResult result = try_comebacks_of(near, lane, number);
+  if (result.ending.is_failure() || earlier.empty() || !bug_needs_moves_of(earlier, lane.original))
+    return result;
+  earlier.merge(near);
+  return try_comebacks_of(earlier, lane, number);
+}
+
+// Without them, one who leaves stays, and one who joins never acts.
+bool Plays::bug_needs_moves_of(const std::set<uint32_t>& clients, Contender& original) const {
+  Play play{delay(window_.records, terms_.failure - window_.records.front().step, 0)};
+  std::set<uint32_t> absent;
+  for (StepRecord& record : play.records | std::views::drop(1)) {
+    Bytes kept;
+    for (const Action& action : unpack_actions(record.actions)) {
+      const bool is_move =
+          action.kind == TICKREC_ACTION_JOIN || action.kind == TICKREC_ACTION_LEAVE;
+      if (is_move && clients.contains(action.client)) absent.insert(action.client);
+      if (!absent.contains(action.client)) append_action(kept, action);
+    }
+    record.actions = std::move(kept);
+  }
+  const Ending ending = run(original, play);
+  return !shows_the_bug(ending) || ending.step != terms_.failure;
+}
+
+// Those of them who are there as a lap ends leave then. All come back for the next.
+PlayResult Plays::try_comebacks_of(const std::set<uint32_t>& clients, Contenders& lane,
+                                   size_t number) const {
+  if (clients.empty()) return {};
   Joins joins = earlier_joins_;
-  joins.insert(joins_of_leavers_.begin(), joins_of_leavers_.end());
+  std::ranges::copy_if(joins_of_leavers_, std::inserter(joins, joins.end()),
+                       [&](const auto& join) { return clients.contains(join.first); });
+  std::set<uint32_t> present;
+  for (const StepRecord& record : window_.records | std::views::drop(1)) {
+    for (const Action& action : unpack_actions(record.actions)) {
+      if (action.kind == TICKREC_ACTION_JOIN && clients.contains(action.client))
+        present.insert(action.client);
+      if (action.kind == TICKREC_ACTION_LEAVE) present.erase(action.client);
+    }
+  }
   std::deque<StepRecord> lap = delay(window_.records, window_.records.size(), 0);
   lap.back().actions.clear();
-  for (const uint32_t client : newcomers)
+  for (const uint32_t client : present)
     append_action(lap.back().actions, {.kind = TICKREC_ACTION_LEAVE, .client = client});
   PlayResult result =
       try_laps(lane, {stamps_.renewed(nudge_in_laps(lap, joins, kLaps * window_.steps, number)),

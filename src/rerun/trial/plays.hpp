@@ -149,6 +149,9 @@ class Plays {
   PlayResult try_repeating_the_trigger(Contenders& lane, size_t number) const;
   PlayResult try_repeating_the_packets(Contenders& lane, size_t number) const;
   PlayResult try_repeating_the_join(Contenders& lane, size_t number) const;
+  PlayResult try_comebacks_of(const std::set<uint32_t>& clients, Contenders& lane,
+                              size_t number) const;
+  bool bug_needs_moves_of(const std::set<uint32_t>& clients, Contender& original) const;
   PlayResult try_repeating_the_visits(Contenders& lane) const;
   PlayResult try_repeating_the_doubtful(Contenders& lane, size_t number) const;
 
@@ -164,7 +167,7 @@ class Plays {
   Script window_, new_room_;
   Play whole_session_;
   Joins earlier_joins_;
-  Joins joins_of_leavers_;  // Older still, of those who leave just before the bug.
+  Joins joins_of_leavers_;  // Older still, of those who leave before the bug.
   OwnStays own_stays_;      // Empty until they are learnt.
   std::atomic<uint64_t> done_ = 0;
 

@@ -227,7 +227,6 @@ def test_rising_ids_are_no_stamps(shop):
                        *shop.check(NO_HARM)) == ["proved"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_a_leak_that_comes_a_while_after_an_old_players_leave_is_not_proved(shop):
     game = world("int harm = 0, corpses = 0, dying = 0;", """
         for (const auto& action : actions)
@@ -238,3 +237,16 @@ def test_a_leak_that_comes_a_while_after_an_old_players_leave_is_not_proved(shop
               (2900, LEAVE, 5, "x")]
     assert verdicts_of(shop, game, [("> 4", "> 5")], 3000, visits,
                        *shop.check(NO_HARM)) == ["inconclusive"]
+
+
+@pytest.mark.parametrize("move, steps_later", [("LEAVE", 200), ("JOIN", 45)])
+def test_nor_is_one_long_after_a_leave_or_a_join_but_its_fix_is(shop, move, steps_later):
+    game = world("int harm = 0, corpses = 0, dying = 0;", f"""
+        for (const auto& action : actions)
+          if (action.kind == TICKREC_ACTION_{move} && n > 5) dying = {steps_later};
+        if (dying > 0 && --dying == 0) harm = ++corpses > 4;""")
+    kind, steps = {"LEAVE": LEAVE, "JOIN": JOIN}[move], [300, 600, 900, 1200, 2750]
+    moves = [*((5, JOIN, client, "x") for client in range(1, 6) if kind == LEAVE),
+             *((step, kind, client, "x") for client, step in enumerate(steps, 1))]
+    assert verdicts_of(shop, game, [("> 4", "> 5"), ("++corpses", "corpses")], 3000, moves,
+                       *shop.check(NO_HARM)) == ["inconclusive", "proved"]
