@@ -11,8 +11,8 @@ Kind: wrong answers. State: partly fixed.
 After a play from step 0, pointers to a stack go by the variables that they lead to.
 A compiler drops a local that never changes. If the other build then changes it, that is a doubt, as it is for a static.
 
-**What stays.** A local that is renamed and also gets another type looks like new state, and has an expected failure. The first fix took all numbers for one type, and a model tester's harmless edits became `inconclusive`.
-So does one that is dropped and also renamed or made static look like new state. The generated servers had such cases by chance, and their parts were changed so that the original's value varies.
+**What stays.** A local that is renamed and also gets another type looked like new state, and [now goes by its values](renamed-widened-local-equivalent.md). The first fix took all numbers for one type, and a model tester's harmless edits became `inconclusive`.
+One that is dropped and also renamed or made static still looks like new state. The generated servers had such cases by chance, and their parts were changed so that the original's value varies.
 
 **Cost.** A patch that removes a local of a waiting function, and adds an unrelated one of that type, is `inconclusive`.
 

@@ -44,18 +44,27 @@ bool bears_out(const Report& own, const Report& window) {
   return own.verdict() == window.verdict() && own.first_departure() == window.first_departure();
 }
 
+struct SwappedPlay {
+  Report report;
+  bool has_other_order = false;  // Of the keys that are no objects, in a table that has such too.
+};
+
 // Loading any other text leaves Lua with other addresses and another pace of its collector, which
 // show in a table whose keys are objects or are weak. That is all that set-up has changed if a swap
 // in step 0 gives what the patch's own room has. Gives the play from that swap.
-std::optional<Report> play_swap_from_step_0(Occasion& occasion, const PatchedStart& own) {
+std::optional<SwappedPlay> play_swap_from_step_0(Occasion& occasion, const PatchedStart& own) {
   std::optional<PatchedStart> swapped = start_by_graft(occasion);
   const std::optional<Snapshot> opened =
       open_room(own.patched.library, occasion.recording, occasion.patch_player).get();
-  if (!swapped || !opened ||
-      !have_same_values(swapped->patched.view(), {*occasion.patched, opened->world->view()},
-                        {.ignored_paths = occasion.trial.ignored_paths, .minds_orders = true}))
-    return std::nullopt;
-  return run_from(occasion, *std::move(swapped)).report;
+  const auto are_alike = [&](bool minds_mixed_orders) {
+    return have_same_values(swapped->patched.view(), {*occasion.patched, opened->world->view()},
+                            {.ignored_paths = occasion.trial.ignored_paths,
+                             .minds_orders = true,
+                             .minds_mixed_orders = minds_mixed_orders});
+  };
+  if (!swapped || !opened || !are_alike(false)) return std::nullopt;
+  const bool has_other_order = !are_alike(true);
+  return SwappedPlay{run_from(occasion, *std::move(swapped)).report, has_other_order};
 }
 
 bool may_come_of_addresses(const Report& own, const PatchRun& window) {
@@ -82,14 +91,27 @@ Report play_own_room(Recording& recording, const Trial& whole, PatchRun& window)
   }
   Report report = run_from(occasion, own).report;
   if (!may_come_of_addresses(report, window)) return report;
-  std::optional<Report> swapped = play_swap_from_step_0(occasion, own);
-  if (!swapped || !bears_out(*swapped, window.report)) return report;
+  std::optional<SwappedPlay> swapped = play_swap_from_step_0(occasion, own);
+  if (!swapped || !bears_out(swapped->report, window.report)) return report;
+  const Step step = report.possible_difference ? report.possible_difference->step
+                                               : report.first_difference.value().step;
+  if (swapped->has_other_order) {
+    report.doubt = {
+        Doubt::Kind::kUnexplainedBytes,
+        fmt::format("the patch's own room parts from the original in step {}. Set-up leaves a Lua "
+                    "table's keys in another order, which may be the patch's doing, or that of the "
+                    "addresses of those keys that are objects.",
+                    step),
+        fmt::format("Keep objects and other keys in separate tables. With --from {} the verdict is "
+                    "on the window alone.",
+                    window.report.steps.first)};
+    return report;
+  }
   window.report.not_compared.push_back(
       fmt::format("what goes by Lua's addresses or its collector. Loading the edited script moves "
                   "those, which shows in step {}",
-                  report.possible_difference ? report.possible_difference->step
-                                             : report.first_difference.value().step));
-  return *std::move(swapped);
+                  step));
+  return std::move(swapped->report);
 }
 
 Report unconfirmed(Report window, std::string_view why) {

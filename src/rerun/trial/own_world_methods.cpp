@@ -7,6 +7,7 @@
 #include "rerun/trial/patched_pair.hpp"
 #include "rerun/trial/side_by_side.hpp"
 #include "rerun/trial/world_cache.hpp"
+#include "state/compare/number_changes.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -159,9 +160,11 @@ std::optional<PatchedStart> start_from_step_0(Occasion& occasion) {
   // Such a build may have state that a snapshot would lose.
   const bool needs_one_process =
       occasion.has_older_patch() || occasion.patched->definition().owns_its_memory;
-  if (is_asked || trial.shown || needs_one_process || !reach(created, Step(0), start, occasion))
-    return start;
-  if (std::optional<Reached> reached = reach(occasion.recorded, all.last, start, occasion)) {
+  if (is_asked || trial.shown || needs_one_process) return start;
+  PatchedStart both_steps = start;
+  both_steps.comparing.number_changes = std::make_shared<types::NumberChanges>();
+  if (!reach(created, Step(0), both_steps, occasion)) return start;
+  if (std::optional<Reached> reached = reach(occasion.recorded, all.last, both_steps, occasion)) {
     if (const auto cache = cache_for(occasion, reached->serves)) cache->keep(reached->snapshot);
     start = occasion.start(Method::kFromStep0, occasion.recorded, std::move(reached->snapshot));
     start.recorded_files = std::move(reached->files);

@@ -536,7 +536,7 @@ class TargetComparer {
     }
     if (standing == Standing::kDoubtful)
       return walk_.is_unsettled("nothing shows what it points to", texts());
-    walk_.differs(at_[kOriginal], texts());
+    walk_.differs_from(known.rival, at_[kOriginal], texts());
   }
 
   // For a pointer of no known type, which has only its place to be compared by.

@@ -69,6 +69,26 @@ std::optional<std::string> why_it_may_mean_the_same(const Walk& walk, const Matc
   return std::nullopt;
 }
 
+// For values that are unequal. If they lie in a word that is an address in both worlds, their type
+// is not that of the memory, as behind a pointer that has outlived its target. False if they do
+// not.
+bool compare_as_parts_of_addresses(Walk& walk, Both<uint64_t> at) {
+  constexpr uint64_t kWord = sizeof(uint64_t);
+  const auto starts = for_both([&](Side side) { return at[side] / kWord * kWord; });
+  if (at[kOriginal] % kWord != at[kPatched] % kWord || !std::ranges::all_of(kSides, [&](Side side) {
+        return walk.worlds[side].has(starts[side], kWord);
+      }))
+    return false;
+  const auto words = for_both([&](Side side) { return walk.worlds[side].read(starts[side]); });
+  // With any bit above an address's own, they are more likely numbers.
+  if (words[kOriginal] == words[kPatched] || words[kOriginal] >> Walk::kAddressBits != 0)
+    return false;
+  walk.reads(starts, {kWord, kWord});
+  const Walk::Within misread(
+      walk, "it is a part of an address, as if its memory was freed and used again");
+  return compare_as_addresses(walk, starts[kOriginal], words);
+}
+
 void compare_numbers(Walk& walk, const Match& match, Both<uint64_t> at) {
   const auto bytes =
       for_both([&](Side side) { return walk.worlds[side].bytes(at[side], match.size(side)); });
@@ -83,6 +103,7 @@ void compare_numbers(Walk& walk, const Match& match, Both<uint64_t> at) {
   }
   if (are_equal_numbers(match.original(), bytes[kOriginal], match.patched(), bytes[kPatched]))
     return;
+  if (match.same_bytes && compare_as_parts_of_addresses(walk, at)) return;
 
   Weight weight = match.original().kind == Kind::kInt || match.original().kind == Kind::kUint
                       ? Weight::kNumberDiffers
@@ -112,7 +133,9 @@ void compare_text(Walk& walk, const Match& match, Both<uint64_t> at) {
     compare_lost_elements(walk, match, at[kOriginal]);
     return compare_storage(walk, at, sizes_of(match));
   }
-  if (texts[kOriginal] != texts[kPatched])
+  const bool is_short =
+      texts[kOriginal].size() < sizeof(uint64_t) - at[kOriginal] % sizeof(uint64_t);
+  if (texts[kOriginal] != texts[kPatched] && !(is_short && compare_as_parts_of_addresses(walk, at)))
     return walk.differs(at[kOriginal], texts_of(walk, match, at));
   // What follows a text's end is either left from a longer one, or data.
   const Walk::Within rest(walk, texts[kOriginal].empty()

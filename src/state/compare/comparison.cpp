@@ -47,7 +47,7 @@ class WorldComparer {
         word_comparison_(builds_, worlds),
         walk_(builds_, worlds, ignored_, options.had_same_bytes),
         lua_(walk_, options),
-        threads_(walk_),
+        threads_(walk_, options.number_changes),
         unreached_(walk_, options.has_side_memory),
         compares_unreached_(std::ranges::count(options.ignored_paths, kUnreachedPath) == 0),
         are_alike_(!options.had_same_bytes) {
@@ -73,6 +73,7 @@ class WorldComparer {
     // Its bytes need not have changed as it was built, and only now can it be told what differs.
     if (walk_.late_constants.look(walk_.worlds[kOriginal], walk_.worlds[kPatched])) changes.reset();
     if (needs_full_walk_) changes.reset();
+    if (are_alike_ && walk_.is_first) threads_.note_first_numbers();
     if (!are_alike_) {
       threads_.begin_step();
       std::vector<Finding> written = lua_.written_definitions();

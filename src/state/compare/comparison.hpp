@@ -13,6 +13,8 @@
 
 namespace tickrec::types {
 
+class NumberChanges;
+
 // The path by which to ignore the blocks that no pointer leads to.
 constexpr std::string_view kUnreachedPath = "(unreached)";
 constexpr std::string_view kOpenFilesPath = "(open files)";
@@ -66,6 +68,10 @@ struct ComparisonOptions {
   bool had_scripts_swapped = false;
   // Also doubts a Lua table that `next` goes through in another order, unless an address decides.
   bool minds_orders = false;
+  // With that, also the order of the keys that are no objects, in a table that has both sorts.
+  bool minds_mixed_orders = false;
+  // If set, it is shared with the comparisons of earlier steps of the same two plays.
+  std::shared_ptr<NumberChanges> number_changes;
 };
 
 // Compares all the state of two worlds by value, step after step. They may be of different builds.

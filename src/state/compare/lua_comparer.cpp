@@ -35,7 +35,8 @@ LuaComparer::LuaComparer(Walk& walk, const ComparisonOptions& options)
       })),
       unwatched_(walk.worlds[kOriginal]),
       had_scripts_swapped_(options.had_scripts_swapped),
-      minds_orders_(options.minds_orders) {
+      minds_orders_(options.minds_orders),
+      minds_mixed_orders_(options.minds_mixed_orders) {
   if (had_scripts_swapped_)
     walk.is_luas_own = [this](uint64_t payload) { return is_luas_own(payload); };
 }
@@ -300,7 +301,8 @@ void LuaComparer::compare_table(Both<Value> tables) {
 }
 
 // A table's layout decides what `#` gives for a list with holes, and the order of the keys that it
-// has or will get. Only keys that are objects may lie elsewhere, as their addresses decide that.
+// has or will get. Keys that are objects may lie elsewhere, as their addresses decide that, and
+// may have pushed any other key aside.
 void LuaComparer::compare_orders(Both<Value> tables) {
   const auto entries = for_both([&](Side side) { return readers_[side].entries(tables[side]); });
   const bool goes_by_addresses = std::ranges::any_of(
@@ -308,10 +310,12 @@ void LuaComparer::compare_orders(Both<Value> tables) {
   const auto layouts = for_both([&](Side side) {
     const auto table = walk_.worlds[side].read<lua::layout::Table>(tables[side].bits);
     std::vector<uint64_t> layout{table.array_length(), table.limit, table.log2_nodes};
-    if (goes_by_addresses) return layout;
-    layout.push_back(table.last_free != 0 ? table.last_free - table.nodes : 0);
-    for (const lua::Entry& entry : entries[side])
-      layout.push_back(fingerprint_of_key(side, entry.key));
+    if (goes_by_addresses && !minds_mixed_orders_) return layout;
+    if (!goes_by_addresses)
+      layout.push_back(table.last_free != 0 ? table.last_free - table.nodes : 0);
+    for (const lua::Entry& entry : entries[side]) {
+      if (!entry.key.is_object()) layout.push_back(fingerprint_of_key(side, entry.key));
+    }
     return layout;
   });
   if (layouts[kOriginal] != layouts[kPatched])

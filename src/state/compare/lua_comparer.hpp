@@ -96,6 +96,7 @@ class LuaComparer {
   const lua::Reader unwatched_;  // Of the original.
   const bool had_scripts_swapped_;
   const bool minds_orders_;
+  const bool minds_mixed_orders_;
   Both<std::set<uint64_t>> scripts_;   // The code of all functions, at the start.
   std::set<Both<uint64_t>> versions_;  // Of the functions that the patch edits.
   std::map<uint64_t, std::set<Both<uint64_t>>>

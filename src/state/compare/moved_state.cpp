@@ -34,6 +34,18 @@ bool may_hold_the_same(const Type& one, const Type& other) {
   return !cannot_be_in(ours, theirs) && !cannot_be_in(theirs, ours);
 }
 
+// Itself, or the first elements of an array of numbers. Bytes are text or a buffer.
+void add_numbers(const Variable& one, std::vector<Variable>& numbers) {
+  constexpr uint64_t kMostElements = 64;
+  const Type* const element = one.type->kind == Kind::kArray ? one.type->element : nullptr;
+  if (one.type->is_number()) numbers.push_back(one);
+  if (element == nullptr || !element->is_number() || element->is_byte() || element->size == 0)
+    return;
+  for (uint64_t index = 0; index < std::min(one.type->size / element->size, kMostElements); ++index)
+    numbers.push_back(
+        {{fmt::format("{}[{}]", one.name, index), one.offset + index * element->size, element}});
+}
+
 void add_behind(const Field& pointer, std::vector<Variable> targets, std::vector<Variable>& all) {
   for (Variable& one : targets) {
     one.name = pointer.name + "." + one.name;
@@ -165,14 +177,38 @@ void MovedState::compare_globals(const Match* root, Both<uint64_t> roots) {
   }
 }
 
-void MovedState::compare_locals(const Both<std::vector<Variable>>& locals) {
-  new_locals_ = locals[kPatched];
-  if (locals[kOriginal].empty() && locals[kPatched].empty()) return;
+Both<std::vector<Variable>> MovedState::with_parts_and_globals(
+    const Both<std::vector<Variable>>& locals) const {
   Both<std::vector<Variable>> lone;
+  if (locals[kOriginal].empty() && locals[kPatched].empty()) return lone;
   for (const Side side : kSides) {
     for (const Variable& local : locals[side]) add_with_parts(local, lone[side]);
     add_globals(side, lone[side]);
   }
+  return lone;
+}
+
+Both<std::vector<Variable>> MovedState::unpaired_numbers(
+    const Both<std::vector<Variable>>& locals) const {
+  const Both<std::vector<Variable>> lone = with_parts_and_globals(locals);
+  const std::vector<Both<const Variable*>> pairs = pair_by_name(lone);
+  return for_both([&](Side side) {
+    std::vector<Variable> numbers;
+    for (const Variable& one : lone[side]) {
+      const auto holds_it = [&](const Both<const Variable*>& pair) {
+        return pair[side] == &one || one.name.starts_with(pair[side]->name + ".");
+      };
+      const bool is_readable = walk_.worlds[side].has(one.offset, one.type->size) ||
+                               walk_.worlds[side].has_on_stack(one.offset, one.type->size);
+      if (is_readable && std::ranges::none_of(pairs, holds_it)) add_numbers(one, numbers);
+    }
+    return numbers;
+  });
+}
+
+void MovedState::compare_locals(const Both<std::vector<Variable>>& locals) {
+  new_locals_ = locals[kPatched];
+  const Both<std::vector<Variable>> lone = with_parts_and_globals(locals);
   for (const Variable& local : locals[kOriginal]) note_gone(local);
   for (const Both<const Variable*>& pair : pair_by_name(lone)) {
     const Both<uint64_t> at{pair[kOriginal]->offset, pair[kPatched]->offset};

@@ -24,12 +24,16 @@ class MovedState {
   void compare_globals(const Match* root, Both<uint64_t> roots);
   // What moves between a server's stacks and its globals. The offsets are addresses.
   void compare_locals(const Both<std::vector<Variable>>& locals);
+  // The numbers among those locals and the globals that only one build has, which it leaves alone.
+  Both<std::vector<Variable>> unpaired_numbers(const Both<std::vector<Variable>>& locals) const;
   // After the last walk, as a clause.
   std::optional<std::string> uncompared() const;
 
  private:
   const std::vector<Both<Variable>>& pairs_behind_pointers(const Match& holder);
   void add_globals(Side side, std::vector<Variable>& all) const;
+  Both<std::vector<Variable>> with_parts_and_globals(
+      const Both<std::vector<Variable>>& locals) const;
   void compare_pair(const Both<const Variable*>& pair, Both<uint64_t> at);
   void note_compared(const Field& variable, const void* pairing);
   void note_gone(const Field& variable, const std::string& holder = "");

@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/error.hpp"
 #include "base/text.hpp"
 #include "game/runtime/instructions.hpp"
 #include "state/types/frame_tables.hpp"
+#include "state/types/number.hpp"
 
 namespace tickrec::types {
 namespace {
@@ -75,10 +77,12 @@ uint64_t mask_of(uint8_t bytes) {
 
 }  // namespace
 
-ThreadComparer::ThreadComparer(Walk& walk)
-    : walk_(walk), has_threads_(std::ranges::all_of(kSides, [&](Side side) {
-        return walk.builds.program(side).types().frames() != nullptr;
-      })) {
+ThreadComparer::ThreadComparer(Walk& walk, std::shared_ptr<NumberChanges> earlier)
+    : walk_(walk),
+      has_threads_(std::ranges::all_of(
+          kSides,
+          [&](Side side) { return walk.builds.program(side).types().frames() != nullptr; })),
+      numbers_(earlier ? std::move(earlier) : std::make_shared<NumberChanges>()) {
   if (!has_threads_) return;
   thread_fields_ = for_both([&](Side side) { return fields_of_thread(walk.builds.program(side)); });
   liveness_.emplace(walk.builds.program(kOriginal));
@@ -91,6 +95,7 @@ ThreadComparer::ThreadComparer(Walk& walk)
 void ThreadComparer::begin_step() {
   if (!has_threads_) return;
   other_progress_.reset();
+  numbers_->begin_step();
   for (const Side side : kSides) {
     const WorldView& world = walk_.worlds[side];
     threads_[side].clear();
@@ -114,6 +119,45 @@ void ThreadComparer::begin_step() {
   }
   patched_locals_.clear();
   for (const Local& local : locals_[kPatched]) patched_locals_[local.key] = &local;
+}
+
+void ThreadComparer::note_first_numbers() {
+  if (!has_threads_) return;
+  try {
+    begin_step();
+    changed_lone_number();
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kDamaged) throw;  // The first walk, if there is one, tells of it.
+  }
+}
+
+// A local may have got another name and another type. So if both builds have numbers that nothing
+// pairs, one that changes must have its value among the other's. Gives the name of one that lacks
+// it.
+std::optional<std::string> ThreadComparer::changed_lone_number() {
+  const Both<std::vector<Variable>> numbers = walk_.moved.unpaired_numbers(lone_locals_);
+  const auto bytes_of = [&](Side side, const Variable& one) {
+    return walk_.worlds[side].bytes(one.offset, one.type->size);
+  };
+  std::optional<std::string> found;
+  for (const Side side : kSides) {
+    const Side other_side = side == kOriginal ? kPatched : kOriginal;
+    for (const Variable& one : numbers[side]) {
+      const BytesView bytes = bytes_of(side, one);
+      const std::hash<BytesView> hash;
+      if (numbers_->look(side, {0, hash(one.name)}, hash(bytes)).changed_at == 0) continue;
+      const auto may_be_it = [&](const Variable& other) {
+        return ingame::is_on_thread_stack(one.offset) || ingame::is_on_thread_stack(other.offset);
+      };
+      const auto has_its_value = [&](const Variable& other) {
+        return are_equal_numbers(*one.type, bytes, *other.type, bytes_of(other_side, other));
+      };
+      if (!found && std::ranges::any_of(numbers[other_side], may_be_it) &&
+          std::ranges::none_of(numbers[other_side], has_its_value))
+        found = one.name;
+    }
+  }
+  return found;
 }
 
 // Gives the patch's the key and the name of the original's. A local that only one build has is
@@ -221,6 +265,8 @@ void ThreadComparer::compare() {
   };
   if (written_local_)
     doubt(*written_local_, "it changes in one build, and the other's compiler drops it");
+  if (const std::optional<std::string> number = changed_lone_number())
+    doubt(*number, "the patch may have renamed and retyped it, and only one build has its value");
   if (unpaired_local_ && is_last_step_)
     doubt(*unpaired_local_, "the patch may have renamed it, and nothing shows to what");
 }
@@ -384,11 +430,11 @@ void ThreadComparer::compare_frame(const Frames& frames, Both<size_t> index, boo
 }
 
 // Changed code keeps its numbers elsewhere, and an optimiser may split a variable or leave it with
-// no name. So each that has no partner, and has changed since the first step, must be somewhere in
-// the other's frame. Two floats may share a word, so they go by halves.
+// no name. So when one that has no partner changes, some number of the other's frame must get that
+// value too. Two floats may share a word, so they go by halves.
 void ThreadComparer::compare_numbers_of(const Frames& frames, Both<size_t> index) {
   constexpr uint64_t kHalfBytes = sizeof(uint32_t);
-  Both<std::set<uint32_t>> held{{{0}, {0}}}, changed;
+  Both<std::vector<NumberChanges::Seen>> held, changed;
   for (const Side side : kSides) {
     const Frame& frame = (*frames[side])[index[side]];
     if (is_runtimes(walk_.builds.program(side), frame)) return;
@@ -401,20 +447,28 @@ void ThreadComparer::compare_numbers_of(const Frames& frames, Both<size_t> index
       for (uint64_t offset = 0; offset < kWordBytes; offset += kHalfBytes) {
         const bool is_paired = local_at(side, at + offset) != nullptr;
         const auto half = static_cast<uint32_t>((is_paired ? word : word & mask) >> 8 * offset);
-        held[side].insert(half);
-        const uint32_t first =
-            first_halves_[side].try_emplace({frame.next, at + offset}, half).first->second;
+        const NumberChanges::Key key{frame.next, at + offset};
+        if (is_address && (is_paired || mask != 0)) {
+          numbers_->forget(side, key);
+          continue;
+        }
+        const NumberChanges::Seen seen = numbers_->look(side, key, half);
+        held[side].push_back(seen);
         // One that the patch adds, removes or moves is for MovedState.
         const bool is_lone = std::ranges::any_of(lone_locals_[side], [&](const Variable& local) {
           return at + offset - local.offset < local.type->size;
         });
-        if (!is_paired && !is_lone && !is_address && half != first) changed[side].insert(half);
+        if (!is_paired && !is_lone && numbers_->has_just_changed(seen))
+          changed[side].push_back(seen);
       }
     }
   }
-  if (std::ranges::includes(held[kOriginal], changed[kPatched]) &&
-      std::ranges::includes(held[kPatched], changed[kOriginal]))
-    return;
+  const auto has_partners = [&](Side side) {
+    return std::ranges::all_of(changed[side], [&](const NumberChanges::Seen& one) {
+      return std::ranges::any_of(held[1 - side], std::bind_front(NumberChanges::may_be_one, one));
+    });
+  };
+  if (std::ranges::all_of(kSides, has_partners)) return;
   const std::string name = fmt::format(
       "(a value that {} keeps)", function_of(kOriginal, (*frames[kOriginal])[index[kOriginal]]));
   const Walk::Within thread(walk_, PathPart{thread_name_});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "state/compare/frame_liveness.hpp"
+#include "state/compare/number_changes.hpp"
 #include "state/compare/walk.hpp"
 
 namespace tickrec::types {
@@ -9,11 +10,14 @@ namespace tickrec::types {
 // compared by value, as globals are. Any other word of it counts only if the code will read it.
 class ThreadComparer {
  public:
-  explicit ThreadComparer(Walk& walk);
+  // `earlier` may be null.
+  ThreadComparer(Walk& walk, std::shared_ptr<NumberChanges> earlier);
 
   bool has_threads() const { return has_threads_; }
   // Before each comparison. Throws kDamaged.
   void begin_step();
+  // In place of that and the comparison, if the first step needs none.
+  void note_first_numbers();
   void expect_end() { is_last_step_ = true; }
   // The one Part of the form kThreads.
   void compare();
@@ -30,6 +34,7 @@ class ThreadComparer {
 
   void pair_renamed_locals();
   std::optional<bool> is_dropped_in(Side side, const std::string& local) const;
+  std::optional<std::string> changed_lone_number();
   void note_if_written(Side side, const Local& local);
   void compare(Both<const Parked*> threads);
   void compare_settings(Both<uint64_t> threads);
@@ -65,8 +70,7 @@ class ThreadComparer {
   size_t wait_digest_ = 0;  // The same. It changes whenever that thread has run.
   // By call and address: that digest, and both values, when a temporary there first differed.
   std::map<std::pair<uint64_t, uint64_t>, std::pair<size_t, Both<uint64_t>>> unequal_temporaries_;
-  // By call and address: what a changed function first had there.
-  Both<std::map<std::pair<uint64_t, uint64_t>, uint32_t>> first_halves_;
+  const std::shared_ptr<NumberChanges> numbers_;
   bool is_last_step_ = false;
   std::optional<std::string> other_progress_;
 };

@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "state/compare/contested_memory.hpp"
 #include "state/types/fingerprint.hpp"
 #include "state/types/value.hpp"
 
@@ -57,6 +58,7 @@ void Walk::begin(bool explains) {
   explains_ = explains;
   found_.clear();
   reported_.clear();
+  unequal_parts_.clear();
   fibre_memory.clear();
   difference_count_ = 0;
   for (std::optional<AddressNamer>& namer : namers_) namer.reset();
@@ -140,10 +142,17 @@ void Walk::differs(uint64_t address, const Texts& texts, Weight weight) {
     return is_unsettled(doubt_ != nullptr ? doubt_ : "nothing shows that it is state", texts);
   if (may_be_a_fibres({{}, id_, address})) return is_unsettled(kOfAFibre, texts);
   is_part_equal_ = false;
+  if (explains_) unequal_parts_.insert(id_);
   if (!explains_ || !reported_.insert(address).second) return;
   ++difference_count_;
   add(may_be_by_enum_ && weight != Weight::kNewEnumerator ? Weight::kNumberDiffers : weight, texts);
   found_.back().address = address;
+}
+
+void Walk::differs_from(PartGraph::Id rival, uint64_t address, const Texts& texts) {
+  const size_t earlier = found_.size();
+  differs(address, texts);
+  if (found_.size() > earlier) found_.back().rival = rival;
 }
 
 // It is if it has differed ever since it was built. If it comes to differ later, it is state.
@@ -171,6 +180,7 @@ void Walk::is_unsettled(std::string_view reason, const Texts& texts) {
   if (is_ignored()) return;
   if (standing_ == Standing::kConstant) return is_redefined(texts);
   is_part_equal_ = false;
+  if (explains_) unequal_parts_.insert(id_);
   if (explains_ && found_.size() < kMostLesserFindings) add(Weight::kUnsettled, texts, reason);
 }
 
@@ -218,6 +228,11 @@ std::vector<Finding> Walk::take_findings() {
     }
     return false;
   };
+  ContestedMemory contested(graph, unequal_parts_);
+  const auto may_be_misread = [&](const Found& found) {
+    return contested.is_contradicted(found.id, found.address % (uint64_t{1} << kAddressBits)) ||
+           contested.lies_behind_reshaped(found.id) || contested.lies_behind_reshaped(found.rival);
+  };
   std::vector<Finding> findings;
   for (Found& found : found_) {
     Finding& finding = found.finding;
@@ -227,6 +242,10 @@ std::vector<Finding> Walk::take_findings() {
     } else if (finding.weight < Weight::kUnsettled && is_reached_by_a_wrong_type(found.id)) {
       finding.weight = Weight::kUnsettled;
       finding.reason = "its block holds values of several types";
+    } else if (finding.weight < Weight::kUnsettled && may_be_misread(found)) {
+      finding.weight = Weight::kUnsettled;
+      finding.reason =
+          "a pointer on the way to it may lead to memory that was freed and used again";
     }
     findings.push_back(std::move(finding));
   }

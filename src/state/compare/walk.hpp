@@ -101,6 +101,8 @@ class Walk {
   static constexpr int kAddressBits = 48;
   void differs(uint64_t address, const Texts& texts,
                Finding::Weight weight = Finding::Weight::kDiffers);
+  // They lead to one thing in one world only, as the part `rival` shows.
+  void differs_from(PartGraph::Id rival, uint64_t address, const Texts& texts);
   void is_unsettled(std::string_view reason, const Texts& texts);
   void is_redefined(const Texts& texts);
   // The findings of the last full walk.
@@ -116,6 +118,7 @@ class Walk {
     Finding finding;
     PartGraph::Id id;
     uint64_t address = 0;  // Of a difference, in the original.
+    PartGraph::Id rival = PartGraph::kNone;
   };
 
   void add(Finding::Weight weight, const Texts& texts, std::string_view reason = "");
@@ -128,6 +131,7 @@ class Walk {
   bool explains_ = false;
   std::vector<Found> found_;
   std::set<uint64_t> reported_;
+  std::unordered_set<PartGraph::Id> unequal_parts_;
   std::set<uint64_t> redefined_constants_;
   std::optional<std::string> renumbering_;
   size_t difference_count_ = 0;

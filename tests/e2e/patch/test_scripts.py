@@ -665,7 +665,6 @@ def test_so_does_one_that_the_patchs_constructor_gives(shop):
     assert outcome_of(report) == ("from_step_0", 5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_a_key_that_is_an_object_does_not_hide_the_order_of_numbered_ones(shop):
     script = RULES % ("""local function set_up()
           local set = {[{}] = 1} set[100], set[103], set[106] = 1, 1, 1 return set
@@ -677,3 +676,11 @@ def test_a_key_that_is_an_object_does_not_hide_the_order_of_numbered_ones(shop):
     report = try_edit(shop, script, "set[100], set[103], set[106]", "set[106], set[103], set[100]",
                       steps=900)
     assert report["verdict"] != "equivalent"
+
+
+def test_but_a_harmless_edit_does_not_differ_by_such_a_table(shop):
+    script = RULES % ("""local set = {a = 1, b = 1, c = 1}
+        for i = 1, 9 do set[{ id = i }] = 1 end""", """state.x = ""
+        for key in pairs(set) do state.x = state.x .. (key.id or key) end --[[more]]""")
+    report = try_edit(shop, script, "--[[more]]", "if n < 0 then error('a new text') end", steps=900)
+    assert report["verdict"] != "differs"

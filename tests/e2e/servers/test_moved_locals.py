@@ -3,7 +3,7 @@ import contextlib
 
 import pytest
 
-from harness import INCONCLUSIVE
+from harness import DIFFERS, INCONCLUSIVE
 from servers import ServerDesk
 from workshop import edited
 
@@ -94,7 +94,6 @@ def test_but_a_harmless_edit_to_its_locals_passes(desk, old, new):
                  build(desk, edited(game, old, new)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_a_local_that_is_renamed_and_retyped_hides_no_change(desk):
     file = desk.record(build(desk, SERVER)).file
     patch = build(desk, edited(SERVER, "long score", "unsigned points",
@@ -102,14 +101,12 @@ def test_a_local_that_is_renamed_and_retyped_hides_no_change(desk):
     assert desk.json("rerun", file, "--build", patch, code=None)["verdict"] == "inconclusive"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_nor_does_one_that_is_renamed_and_widened(desk):
     file = desk.record(build(desk, edited(SERVER, "long score", "int score"))).file
     patch = build(desk, edited(SERVER, "score", "points", "+= 7", "+= 14"))
     assert desk.json("rerun", file, "--build", patch, code=None)["verdict"] != "equivalent"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_nor_does_a_flag_of_a_struct_that_the_compiler_splits(desk):
     game = """#include <stdio.h>
         #include <tickrec/server.h>
@@ -131,3 +128,42 @@ def test_nor_does_a_flag_of_a_struct_that_the_compiler_splits(desk):
     patch = build(desk, edited(game, "frame == 10", "frame == 1000"), level="-O2")
     report = desk.json("rerun", file, "--build", patch, "--to", 30, code=None)
     assert report["verdict"] != "equivalent"
+
+
+@pytest.mark.parametrize("rewrite", [
+    ("long score", "unsigned points", "score +=", "points +="),
+    ("long score", "unsigned long points", "score +=", "points +="),
+    ("long score = 0;", "static short points;", "score +=", "points +="),
+    ("long score = 0;", "int points[2] = {0};", "score +=", "points[1] +="),
+    ("long score = 0;", "struct { int points; } tally = {0};", "score +=", "tally.points +=")],
+    ids=["narrower", "same_size", "static", "array", "struct"])
+def test_a_renamed_and_retyped_local_goes_by_its_values(desk, rewrite):
+    rerun = "rerun", desk.record(build(desk, SERVER)).file, "--build"
+    rewritten = edited(SERVER, *rewrite)
+    desk.tickrec(*rerun, build(desk, rewritten))
+    for change in "+= 8", "+= 0":
+        patch = build(desk, edited(rewritten, "+= 7", change))
+        desk.tickrec(*rerun, patch, code=INCONCLUSIVE)
+        desk.tickrec(*rerun, patch, "--from", 35, code=INCONCLUSIVE)  # It has changed by then.
+
+
+@pytest.mark.parametrize("compiler", ["gcc", "clang-19"])
+def test_one_flag_of_an_optimised_loop_does_not_stand_in_for_another(desk, compiler):
+    game = """#include <stdio.h>
+        #include <tickrec/server.h>
+        volatile int frame;
+        int main(void) {
+          struct { long health; int is_angry, is_awake; } boss = {1000, 0, 1};
+          for (; frame < 40; tickrec_end_step()) {
+            boss.health -= ++frame % 3;
+            if (frame == 10) boss.is_angry = 1;
+            if (frame == 20) boss.is_awake = 0;
+          }
+          tickrec_mark(1, "tester", ""), tickrec_end_step();
+          printf("%ld %d %d", boss.health, boss.is_angry, boss.is_awake); /* more */
+        }"""
+    rerun = "rerun", desk.record(build(desk, game, compiler, "-O2")).file, "--to", 30, "--build"
+    for change in ("== 10", "== 1000"), ("== 20", "== 2000"):
+        assert desk.tickrec(*rerun, build(desk, edited(game, *change), compiler, "-O2"),
+                            code=None).returncode in (DIFFERS, INCONCLUSIVE)
+    desk.tickrec(*rerun, build(desk, edited(game, "/* more */", 'puts("");'), compiler, "-O2"))

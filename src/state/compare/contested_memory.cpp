@@ -1,0 +1,88 @@
+#include "state/compare/contested_memory.hpp"
+
+#include "state/types/typed_world.hpp"
+
+namespace tickrec::types {
+namespace {
+
+using Form = Part::Form;
+
+uint64_t bytes_of(const Part& part) { return part.count * part.match->size(kOriginal); }
+
+// As a member, a base or an element, or in raw memory.
+bool may_hold(const Part& outer, const Part& inner) {
+  const uint64_t offset = inner.at[kOriginal] - outer.at[kOriginal];
+  if (offset >= bytes_of(outer)) return false;
+  const Type& wanted = inner.match->original();
+  const auto place = outer.match->place_of(offset % outer.match->size(kOriginal), &wanted);
+  return place && place->holds(&wanted) != Match::Place::Holds::kNo;
+}
+
+// As C's structs do that are cast to one another.
+bool start_alike(const Part& one, const Part& other) {
+  const auto &ours = one.match->original().fields, &theirs = other.match->original().fields;
+  return one.at == other.at && !ours.empty() && !theirs.empty() &&
+         ours.front().name == theirs.front().name &&
+         is_same_type(*ours.front().type, *theirs.front().type);
+}
+
+}  // namespace
+
+ContestedMemory::ContestedMemory(const PartGraph& graph, const std::unordered_set<Id>& unequal)
+    : graph_(graph) {
+  for (const Id id : unequal) unequal_values_.insert(values_around(id));
+}
+
+bool ContestedMemory::is_contradicted(Id id, uint64_t address) const {
+  const Id values = values_around(id);
+  return is_held_plainly(values) &&
+         address - graph_.part(values).at[kOriginal] < bytes_of(graph_.part(values)) &&
+         has_rival(values, address, 1, [&](Id rival) { return !unequal_values_.contains(rival); });
+}
+
+bool ContestedMemory::lies_behind_reshaped(Id id) {
+  std::vector<Id> route;
+  for (; id != PartGraph::kNone && !reshaped_.contains(id); id = graph_.route(id).from)
+    route.push_back(id);
+  bool is_behind = id != PartGraph::kNone && reshaped_.at(id);
+  for (auto next = route.rbegin(); next != route.rend(); ++next) {
+    const Part& part = graph_.part(*next);
+    if (!is_behind && part.form == Form::kValues && is_held_plainly(*next)) {
+      is_behind = has_rival(*next, part.at[kOriginal], bytes_of(part), [&](Id rival) {
+        return !part.match->same_bytes || !graph_.part(rival).match->same_bytes;
+      });
+    }
+    reshaped_[*next] = is_behind;
+  }
+  return is_behind;
+}
+
+PartGraph::Id ContestedMemory::values_around(Id id) const {
+  while (id != PartGraph::kNone && graph_.part(id).form != Form::kValues)
+    id = graph_.route(id).from;
+  return id;
+}
+
+// An object with virtual functions says itself what it is.
+bool ContestedMemory::is_held_plainly(Id values) const {
+  if (values == PartGraph::kNone || graph_.part(values).match->original().is_polymorphic)
+    return false;
+  const Part& holder = graph_.part(graph_.route(values).from);
+  return holder.form == Form::kTarget && holder.match != nullptr &&
+         holder.match->original().kind != Kind::kStruct &&
+         !holder.match->original().is_smart_pointer();
+}
+
+bool ContestedMemory::has_rival(Id values, uint64_t address, uint64_t size,
+                                const std::function<bool(Id)>& counts) const {
+  const Part& part = graph_.part(values);
+  bool found = false;
+  graph_.for_each_claim(kOriginal, address, size, [&](Id id) {
+    const Part& other = graph_.part(id);
+    found = found || (id != values && other.form == Form::kValues && !may_hold(part, other) &&
+                      !may_hold(other, part) && !start_alike(part, other) && counts(id));
+  });
+  return found;
+}
+
+}  // namespace tickrec::types

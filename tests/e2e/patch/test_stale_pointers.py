@@ -1,0 +1,63 @@
+"""A pointer that has outlived its target reads another object by a wrong type."""
+import pytest
+
+from workshop import Workshop, edited, world
+
+# All have one size of block, so that `live` gets the memory of `stale`.
+STALE = {"numbers": "int color, size; float weight; short a, b;",
+         "double": "double weight, height;",
+         "text": "char name[16];",
+         "nodes": "Node* root; long count;"}
+LIVE = {"code": "void (*call)() = tick; const char* name = \"hook\";",
+        "heap": "Hook* hook = new Hook; long* count = new long(3);",
+        "numbers": "long id = 5; long hp = 100;"}
+PATCHES = {"moves_code": ("/* before */", "int calls; void count() { ++calls; }",
+                          "/* tick */", "count();"),
+           "moves_heap": ("/* first */", "char* added = new char[200]();"),
+           "reorders_live": ("FIRST; SECOND;", "SECOND; FIRST;")}
+
+
+@pytest.fixture(scope="module")
+def shop(tmp_path_factory):
+    return Workshop(tmp_path_factory.mktemp("shop"))
+
+
+def game_of(stale, live, *edits):
+    first, second, _ = LIVE[live].split(";")
+    source = world("""/* first */
+        Stale* stale = [] { auto* volatile gone = new Stale{}; delete gone; return +gone; }();
+        Live* live = new Live;
+        int hp = 0;""", "tick(); /* more */", f"""/* before */
+        int frames;
+        [[gnu::noipa]] void tick() {{ ++frames; /* tick */ }}
+        struct Node {{ int color, size; }};
+        struct Hook {{ void (*call)() = tick; }};
+        struct Stale {{ {STALE[stale]} }};
+        struct Live {{ FIRST; SECOND; }};""")
+    return edited(edited(source, *edits), "FIRST", first, "SECOND", second)
+
+
+@pytest.mark.parametrize("stale, live, patch", [
+    ("nodes", "heap", "moves_code"), ("numbers", "code", "moves_code"),
+    ("double", "code", "moves_code"), ("text", "code", "moves_code"),
+    ("numbers", "heap", "moves_heap"), ("nodes", "heap", "reorders_live"),
+    ("numbers", "numbers", "reorders_live"), ("double", "numbers", "reorders_live")])
+def test_it_makes_no_harmless_patch_differ_and_hides_no_difference(shop, stale, live, patch):
+    game, harmless, harmful = shop.build_all(
+        game_of(stale, live), game_of(stale, live, *PATCHES[patch]),
+        game_of(stale, live, *PATCHES[patch], "/* more */", "hp += n == 15;"))
+    rerun = "rerun", shop.play(game, 20), "--build"
+    report = shop.json(*rerun, harmless, code=None)
+    assert report["verdict"] == ("inconclusive" if patch == "reorders_live" else "equivalent"), report
+    assert shop.json(*rerun, harmful, code=None)["first_difference"]["step"] == 15
+
+
+def test_a_change_to_the_object_that_has_its_memory_now_still_differs(shop):
+    report = shop.try_patch(game_of("numbers", "numbers"), "/* more */", "live->hp -= n == 70;")
+    assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 70)
+
+
+def test_nor_does_it_show_a_value_that_is_ignored(shop):
+    report = shop.try_patch(game_of("double", "numbers"), "/* more */", "live->hp -= n == 70;",
+                            flags=["--ignore", "live.hp"])
+    assert report["verdict"] != "differs"
