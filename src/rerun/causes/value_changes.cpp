@@ -21,25 +21,60 @@ using Form = Value::Form;
 
 constexpr uint64_t kValuesInALine = 16;
 
+// A path shares its start with that of its holder, since a linked list's are as long as the list.
+class Path {
+ public:
+  Path() = default;
+  // `holder` must outlive it, and may be null. `label` has its own dot or brackets.
+  Path(const Path* holder, std::string label)
+      : holder_(holder),
+        length_(holder != nullptr ? holder->length_ + 1 : 1),
+        head_(length_ > kLabelsAtEachEnd + 1 ? holder->head_ : holder),
+        label_(std::move(label)) {}
+
+  // A very long one keeps its start and its end, and says how many parts lie between.
+  std::string text() const {
+    if (length_ <= kMostLabels) return types::finish_path(last_labels(length_));
+    return types::finish_path(fmt::format("{}.({} more){}", head_->last_labels(kLabelsAtEachEnd),
+                                          length_ - 2 * kLabelsAtEachEnd,
+                                          last_labels(kLabelsAtEachEnd)));
+  }
+
+ private:
+  static constexpr uint64_t kMostLabels = 200, kLabelsAtEachEnd = 12;
+
+  std::string last_labels(uint64_t count) const {
+    return (count > 1 ? holder_->last_labels(count - 1) : "") + label_;
+  }
+
+  const Path* holder_ = nullptr;
+  uint64_t length_ = 1;
+  const Path* head_ = nullptr;  // Its first kLabelsAtEachEnd parts, if it has more.
+  std::string label_;
+};
+
 struct Pair {
-  std::string path;
+  Path path;
   std::optional<Value> before, after;
 };
 
 // By name, in the order in which they first come.
-std::vector<Pair> paired(const std::vector<Value::Named>& before,
+std::vector<Pair> paired(const Path* holder, const std::vector<Value::Named>& before,
                          const std::vector<Value::Named>& after) {
+  const auto path_of = [holder](const std::string& name) {
+    return Path(holder, holder == nullptr || name.starts_with('[') ? name : "." + name);
+  };
   std::vector<Pair> pairs;
   std::multimap<std::string_view, size_t> unpaired;
   for (const auto& [name, value] : before) {
     unpaired.emplace(name, pairs.size());
-    pairs.push_back({name, value});
+    pairs.push_back({path_of(name), value});
   }
   for (const auto& [name, value] : after) {
     if (const auto [match, end] = unpaired.equal_range(name); match != end) {
       pairs[unpaired.extract(match).mapped()].after = value;
     } else {
-      pairs.push_back({name, {}, value});
+      pairs.push_back({path_of(name), {}, value});
     }
   }
   return pairs;
@@ -72,7 +107,7 @@ class Differ {
       } catch (const Error& error) {
         if (error.cause() != Cause::kDamaged) throw;
         fail(Cause::kDamaged, "{} cannot be read ({}); give a path that leaves it out",
-             printable(types::finish_path(pair.path)), error.what());
+             printable(pair.path.text()), error.what());
       }
       std::reverse(left_.begin() + older, left_.end());
     }
@@ -92,7 +127,7 @@ class Differ {
     report_bytes("(saved state)", typed, saved(before_), saved(after_));
   }
 
-  void compare_untyped(const std::string& path, uint64_t target) {
+  void compare_untyped(const Path& path, uint64_t target) {
     const std::optional<types::Block> block =
         before_.has(target) ? blocks_.at(target) : std::nullopt;
     if (!block || !after_.has(target, block->size)) return;
@@ -100,7 +135,7 @@ class Differ {
                     after = after_.bytes(target, block->size);
     if (before == after || is_examined(target) || namer().is_typed(target)) return;
     note_examined(target, block->size);
-    report_bytes(types::finish_path(path), 0, before, after);
+    report_bytes(path.text(), 0, before, after);
   }
 
   // Whatever else the compared values lead to, such as the rest of a subclass, or what a std::any
@@ -204,7 +239,7 @@ class Differ {
   }
 
   // A pointer that is not the first way to its target is followed too, unless it has moved.
-  void add_targets(const std::string& path, const Value& before, const Value& after) {
+  void add_targets(const Path& path, const Value& before, const Value& after) {
     if (!seen_.emplace(before.address(), after.address(), &before.type()).second) return;
     if (before.leads_first() && after.leads_first()) {
       left_.push_back({path, before.target(), after.target()});
@@ -213,23 +248,20 @@ class Differ {
     }
   }
 
-  void add_hidden_parts(const std::string& path, const Value& before, const Value& after) {
-    std::vector<Pair> pairs = paired(before.hidden_parts(), after.hidden_parts());
+  void add_hidden_parts(const Path& path, const Value& before, const Value& after) {
+    std::vector<Pair> pairs = paired(kept(path), before.hidden_parts(), after.hidden_parts());
     if (pairs.empty() || !seen_.emplace(before.address(), after.address(), nullptr).second) return;
-    for (Pair& pair : pairs) {
-      pair.path = path + "." + pair.path;
-      detours_.push_back(std::move(pair));
-    }
+    std::ranges::move(pairs, std::back_inserter(detours_));
   }
 
-  void add_fields(const std::string& path, const Value& before, const Value& after) {
-    for (Pair& pair : paired(before.fields(), after.fields())) {
-      pair.path = path + (pair.path.starts_with('[') ? "" : ".") + pair.path;
+  void add_fields(const Path& path, const Value& before, const Value& after) {
+    for (Pair& pair : paired(kept(path), before.fields(), after.fields()))
       left_.push_back(std::move(pair));
-    }
   }
 
-  void add_elements(const std::string& path, const Value& before, const Value& after) {
+  const Path* kept(const Path& path) { return &holders_.emplace_back(path); }
+
+  void add_elements(const Path& path, const Value& before, const Value& after) {
     const types::Type* const element = before.type().element;
     const bool can_skip =
         before.type().kind != Kind::kBits && element == after.type().element && is_flat(*element);
@@ -237,11 +269,12 @@ class Differ {
     const types::Elements new_ones = types::elements_of(after_, after.type(), after.address());
     if (can_skip && old_ones.scattered.empty())
       note_examined(old_ones.first, old_ones.count * element->size);
+    const Path* const holder = kept(path);
     for (uint64_t i = 0; i < std::max(old_ones.count, new_ones.count); ++i) {
       if (can_skip && i < std::min(old_ones.count, new_ones.count) &&
           have_same_bytes(old_ones.address(i), new_ones.address(i), *element))
         continue;
-      left_.push_back({fmt::format("{}[{}]", path, i), before.element(i), after.element(i)});
+      left_.push_back({{holder, fmt::format("[{}]", i)}, before.element(i), after.element(i)});
     }
   }
 
@@ -270,7 +303,7 @@ class Differ {
       return value ? value->text(kValuesInALine) : "(absent)";
     };
     if (++found_.count <= most_listed_)
-      found_.first.push_back({types::finish_path(pair.path), text(pair.before), text(pair.after)});
+      found_.first.push_back({pair.path.text(), text(pair.before), text(pair.after)});
   }
 
   const types::WorldView &before_, &after_;
@@ -278,6 +311,7 @@ class Differ {
   types::HeapBlocks blocks_;  // Of `before_`, as is the next.
   std::optional<types::AddressNamer> namer_;
   types::RangeIndex<bool> examined_;  // Of `before_`.
+  std::deque<Path> holders_;
   std::vector<Pair> left_;
   std::deque<Pair> tables_;  // Lua's wait in line, so that each gets its shortest path.
   std::set<std::tuple<uint64_t, uint64_t, const types::Type*>> seen_, listed_;
@@ -290,7 +324,7 @@ class Differ {
 
 ValueChanges changes_between(const types::WorldView& before, const types::WorldView& after,
                              std::string_view path, uint64_t most_listed) {
-  std::vector<Pair> starts = paired(values_at(before, path), values_at(after, path));
+  std::vector<Pair> starts = paired(nullptr, values_at(before, path), values_at(after, path));
   if (starts.empty() && !is_pattern(path))
     fail(Cause::kNotFound, "at neither step is there a {}", printable(path));
   return Differ(before, after, most_listed).run(std::move(starts), path.empty());

@@ -177,9 +177,7 @@ bool AddressNamer::is_first_route(uint64_t pointer_address) const {
       (region->is_inferred || (region->match == nullptr && leads_to_bytes(*region)));
   if (region->holder_address == pointer_address) return region->match != nullptr || is_array;
   const Region* own = is_array ? index_->census.leaf_at(pointer_address).region : nullptr;
-  const Region* first = region->from;
-  for (; own != nullptr && first != nullptr && own != first; first = first->from) own = own->from;
-  return is_array && own == first;
+  return is_array && (own != nullptr ? own->depth + 1 : 0) == region->depth;
 }
 
 }  // namespace tickrec::types

@@ -99,6 +99,7 @@ void Census::add(Region region) {
   if (regions_.size() > world_.world().size() / sizeof(uint64_t)) return;
   region.is_in_lua = region.is_in_lua ||
                      (region.from != nullptr && region.from->is_in_lua && region.match == nullptr);
+  region.depth = region.from != nullptr ? region.from->depth + 1 : 0;
   const Region& added = regions_.emplace_back(region);
   const uint64_t begin = added.address - added.header_bytes();
   index_.add(begin, added.end() - begin, &added, [](const Region*) { return true; });

@@ -22,6 +22,7 @@ struct Region {
   const Region* from = nullptr;
   const Match* holder = nullptr;
   uint64_t holder_address = 0;
+  uint64_t depth = 0;  // How many regions lie on the way to it.
   const elf::Symbol* global = nullptr;
   std::optional<uint64_t> first_index;  // If its values are elements.
   bool is_inferred = false;             // From its block's size.

@@ -1,6 +1,9 @@
 """`diff` lists what changed between two steps. Its paths and `history`'s take `[]`."""
+import sys
+
 import pytest
 
+from harness import BIN, run
 from workshop import Workshop, edited, world
 
 GAME = world("""
@@ -15,6 +18,10 @@ GAME = world("""
 SCRIPT = """foes = { { hp = 1 }, { hp = 2 } }
     foes[1].friend, foes[2].friend = foes[2], foes[1]
     function on_step(n) if n == 60 then foes[2].hp, boss = 0, "ogre" end end"""
+
+PEAK_MEMORY = """import resource, subprocess, sys
+subprocess.run(sys.argv[1:], check=True)
+print(resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss, file=sys.stderr)"""
 
 
 @pytest.fixture(scope="module")
@@ -100,3 +107,22 @@ def test_history_says_where_a_pointer_is_aimed(shop):
                  "if (n == 60) aim = other;")
     changes = shop.json("history", shop.play(shop.build(game), 100), "aim")["changes"]
     assert changes[-1]["step"] == 60 and "other" in changes[-1]["value"]
+
+
+def test_a_long_list_costs_no_more_for_each_node(shop):
+    """With a path of its own for each node, this took 10 GB."""
+    game = world("""
+        struct Node { Node *next, *previous; int value; };
+        Node* first = nullptr;
+        static uint64_t heap_bytes(std::string_view) { return 8 << 20; }""", """
+        for (int i = 0; n == 1 && i < 40000; ++i) {
+          first = new Node{first};
+          if (first->next) first->next->previous = first;
+        }
+        for (Node* one = first; n == 3 && one; one = one->next)
+          one->value = one == first || !one->next;""")
+    file = shop.play(shop.build(game), 5)
+    done = run(sys.executable, "-c", PEAK_MEMORY, BIN / "tickrec", "diff", file, 2, 3, env=shop.env)
+    assert done.stdout.splitlines() == [
+        f"first{'.next' * 10}.(39978 more){'.next' * 11}.value: 0 -> 1", "first.value: 0 -> 1"]
+    assert int(done.stderr.split()[-1]) < 1_000_000  # In kB.
