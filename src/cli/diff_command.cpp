@@ -27,6 +27,7 @@ struct Diff {
     arguments.required("LAST", last, "The later step");
     arguments.optional("PATH", path, "Such as 'enemies[].health'; without it, the whole world");
     target.declare_build(arguments);
+    target.declare_take_over(arguments);
     arguments.optional("--limit", limit, "The most values to list (default: 100)");
   }
 

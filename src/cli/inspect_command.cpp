@@ -49,6 +49,7 @@ struct Inspect {
     target.declare_with_step(arguments);
     arguments.optional("PATH", path, "Such as 'enemies[412].health'; without it, an overview");
     target.declare_build(arguments);
+    target.declare_take_over(arguments);
     arguments.optional("--limit", limit, "Elements to list (default: 50; 10,000 values as JSON)");
     arguments.flag("--actions", actions, "List the step's actions, as an overview does");
     arguments.flag("--messages", messages, "List its outgoing messages, as an overview does");

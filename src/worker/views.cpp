@@ -35,9 +35,11 @@ std::optional<uint64_t> number(const Query& query, const std::string& name) {
   return parse_whole_number(digits, name);
 }
 
-// With `early`, a patch takes over at step 0, and not where the mark's window starts.
-bool plays_from_step_0(const Query& query, const rerun::Trial& trial) {
-  return trial.patched && !trial.first_step_is_chosen && number(query, "early").value_or(0) != 0;
+// Where a patch takes over, if that is given apart from the steps to show. `early` is step 0.
+std::optional<Step> named_start(const Query& query, const rerun::Trial& trial) {
+  if (!trial.patched || trial.first_step_is_chosen) return std::nullopt;
+  if (const std::optional<uint64_t> start = number(query, "start")) return Step(*start);
+  return number(query, "early").value_or(0) != 0 ? std::optional(Step(0)) : std::nullopt;
 }
 
 std::string report_view(const Query& query, rerun::Recording& recording, rerun::Trial trial) {
@@ -50,9 +52,9 @@ std::string report_view(const Query& query, rerun::Recording& recording, rerun::
 std::string blame_view(const Query& query, rerun::Recording& recording, rerun::Trial trial) {
   rerun::BlameQuestion question{text(query, "path"),
                                 {.step = number(query, "step"), .to = number(query, "to")}};
-  if (plays_from_step_0(query, trial)) {
+  if (const std::optional<Step> start = named_start(query, trial)) {
     trial.first_step_is_chosen = true;
-    trial.steps.first = Step(0);
+    trial.steps.first = *start;
   }
   if (trial.first_step_is_chosen) question.steps.from = trial.steps.first.number();
   return to_line(to_json(rerun::blame(recording, std::move(trial), question)));
@@ -180,9 +182,13 @@ std::string Views::answer(const Query& query, const Bench& bench) {
   if (play != nullptr) return with_members(play(query, recording(), std::move(trial)), common);
 
   // Marks of one session share a play only if the patch takes over at the same step.
-  const bool starts_as_usual = trial.patched && !trial.first_step_is_chosen;
-  Step patch_start = starts_as_usual ? recording().window().first : trial.steps.first;
-  if (plays_from_step_0(query, trial)) patch_start = Step(0);
+  Step patch_start = trial.steps.first;
+  if (const std::optional<Step> start = named_start(query, trial)) {
+    patch_start = *start;
+  } else if (trial.patched && !trial.first_step_is_chosen) {
+    patch_start = choice.from ? recording().window().first
+                              : rerun::patch_start(recording(), choice, trial.steps);
+  }
   Recent<Played>& recent = trial.steps.count() == 1 ? single_steps_ : timelines_;
   const auto played = recent.find_or_keep(
       fmt::format("{} {} {} {} {} {} {}", to_hex(mark.mark().session()), patch_start.number(),

@@ -9,6 +9,9 @@ import type { Mark, Me } from "./types";
 /** The usual ones, which have keys. A status can be any text. */
 export const STATUSES = ["open", "fixing", "fixed", "duplicate", "ignored"];
 
+/** Of a refused text, in its message. */
+const MOST_QUOTED = 200;
+
 const KEYS = ["owner", "status", "ticket"] as const;
 type Key = (typeof KEYS)[number];
 
@@ -24,6 +27,22 @@ let sending: Promise<unknown> = Promise.resolve();
 /** Resolves once every edit that has been made so far has its answer. */
 export const editsSent = () => sending;
 
+/** Those that show another's edit where the user cannot see it. */
+const outOfSight = new Set<FactsEditor>();
+addEventListener(
+  "scroll",
+  () => {
+    for (const editor of [...outOfSight]) editor.show();
+  },
+  { capture: true },
+);
+
+/** It is on the screen, and under no other part of the page. A row may be yet to draw it. */
+function isInSight(element: HTMLElement): boolean {
+  const { x, y, width, height } = element.getBoundingClientRect();
+  return document.elementFromPoint(x + width / 2, y + height / 2)?.contains(element) ?? false;
+}
+
 export class FactsEditor {
   readonly element: HTMLElement;
   private readonly inputs = {
@@ -36,7 +55,9 @@ export class FactsEditor {
     { target: "_blank", rel: "noopener noreferrer", title: "Open the ticket" },
     "↗",
   );
-  /** What each box held before the user changed it. */
+  /** Typed texts whose edits got no answer. Enter sends one again, and Escape drops it. */
+  private readonly drafts = new Map<Key, string>();
+  /** What the user last saw in each box, before changing it. */
   private readonly seen = { owner: "", status: "", ticket: "" };
   private readonly seenVersion = { owner: 0, status: 0, ticket: 0 };
   private saving = Promise.resolve();
@@ -46,6 +67,7 @@ export class FactsEditor {
   constructor(private readonly mark: Watched<Mark>) {
     this.inputs.status.setAttribute("list", "statuses");
     this.element = h("div", "facts", ...Object.values(this.inputs), this.ticketLink);
+    for (const key of KEYS) this.noteSeen(key);
     mark.watch(() => this.show());
   }
 
@@ -55,12 +77,13 @@ export class FactsEditor {
   }
 
   /**
-   * Edits are sent in order. One that fails is undone on the screen, with a message. It fails if
-   * it would replace a value that the user has not seen.
+   * Edits are sent in order. One that fails is undone on the screen, with a message, but a typed
+   * text is not lost. It fails if it would replace a value that the user has not seen.
    */
-  save(key: Key, value: string): void {
+  save(key: Key, value: string, isTyped = false): void {
+    this.drafts.delete(key);
     const path = `marks/${this.mark.value.id}`;
-    const was = this.seen[key];
+    const [was, wasVersion] = [this.seen[key], this.seenVersion[key]];
     const refusals = this.refusals[key];
     this.inputs[key].value = visible((this.seen[key] = value));
     this.inputs[key].classList.add("unsaved");
@@ -80,12 +103,19 @@ export class FactsEditor {
         const fresh = await get<Mark>(path, {}).catch(() => undefined);
         if (fresh) this.mark.set(fresh);
         if (error instanceof ApiError && !mayPass(error)) this.refusals[key]++;
-        if (!mayPass(error) || !fresh || (fresh.facts[key] ?? "") !== value)
-          toast(
-            `Mark ${shortId(this.mark.value.id)}: The ${key} ${failureText(error, "saved")}`,
-            "bad",
-          );
-        this.takeBack(key, value);
+        const hasFailed = !mayPass(error) || !fresh || (fresh.facts[key] ?? "") !== value;
+        const isDraft = hasFailed && isTyped && mayPass(error) && this.seen[key] === value;
+        const typed =
+          isTyped && !isDraft && value ? ` You typed: ${value.slice(0, MOST_QUOTED)}` : "";
+        const failure = failureText(error, "saved").replace(/\.?$/, typed && ".");
+        if (hasFailed)
+          toast(`Mark ${shortId(this.mark.value.id)}: The ${key} ${failure}${typed}`, "bad");
+        if (isDraft) {
+          this.drafts.set(key, value);
+          [this.seen[key], this.seenVersion[key]] = [was, wasVersion];
+        } else {
+          this.takeBack(key, value);
+        }
       }
       this.unsaved--;
       unsavedInPage--;
@@ -97,33 +127,52 @@ export class FactsEditor {
   /** Even from a box that has the focus, unless the user has typed something else since. */
   private takeBack(key: Key, value: string): void {
     if (this.seen[key] !== value) return;
+    this.noteSeen(key);
+    if (this.inputs[key].value === visible(value)) this.inputs[key].value = visible(this.seen[key]);
+  }
+
+  private noteSeen(key: Key): void {
     this.seen[key] = this.mark.value.facts[key] ?? "";
     this.seenVersion[key] = this.mark.value.version;
-    if (this.inputs[key].value === visible(value)) this.inputs[key].value = visible(this.seen[key]);
   }
 
   private input(key: Key): HTMLInputElement {
     const input = h("input", { className: key, placeholder: key, ariaLabel: key, dir: "auto" });
     input.spellcheck = false;
-    input.onchange = () => this.save(key, input.value.trim());
+    input.onchange = () => this.save(key, input.value.trim(), true);
     input.onkeydown = (event) => {
-      if (event.key === "Escape") input.value = visible(this.seen[key]);
-      if (event.key === "Enter") input.blur();
+      const draft = this.drafts.get(key);
+      if (event.key === "Escape") {
+        this.drafts.delete(key);
+        input.value = visible(this.seen[key]);
+      }
+      if (event.key !== "Enter") return;
+      if (draft !== undefined && input.value === visible(draft)) this.save(key, draft, true);
+      input.blur();
+    };
+    input.onfocus = () => {
+      const isShown = input.value === visible(this.mark.value.facts[key] ?? "");
+      if (this.unsaved === 0 && isShown) this.noteSeen(key);
     };
     input.onblur = () => this.show();
     return input;
   }
 
-  private show(): void {
+  show(): void {
+    outOfSight.delete(this);
     if (this.unsaved > 0) return;
-    const { facts, version, released } = this.mark.value;
+    const { facts, released } = this.mark.value;
     for (const key of KEYS) {
-      this.inputs[key].disabled = Boolean(released);
-      this.inputs[key].classList.remove("unsaved");
-      this.inputs[key].title = "";
-      if (document.activeElement === this.inputs[key]) continue;
-      this.inputs[key].value = visible((this.seen[key] = facts[key] ?? ""));
-      this.seenVersion[key] = version;
+      const [input, value] = [this.inputs[key], facts[key] ?? ""];
+      if (this.drafts.get(key) === value) this.drafts.delete(key);
+      const isDraft = this.drafts.has(key);
+      input.disabled = Boolean(released);
+      input.classList.toggle("unsaved", isDraft);
+      input.title = isDraft ? "Not saved. Press Enter here to try again, or Escape to drop it" : "";
+      if (isDraft || document.activeElement === input) continue;
+      input.value = visible(value);
+      if (value === this.seen[key] || isInSight(input)) this.noteSeen(key);
+      else if (input.isConnected) outOfSight.add(this);
     }
     this.inputs.status.dataset["status"] = facts["status"] ?? "";
     // A ticket such as "javascript:..." stays text.

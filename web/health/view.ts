@@ -156,8 +156,13 @@ function recorderTable(recorders: Recorder[], wanted: string): Child[] {
     .sort((a, b) => isWell(a) - isWell(b) || byName.compare(a.machine, b.machine));
   const headings = ["Machine", "", "Address", "Zone", "Live", "Budget", "Marks' share", "History"];
   const hidden = found.length - MOST_ROWS;
+  const rows = found.slice(0, MOST_ROWS).map(recorderRow);
+  for (const row of rows) {
+    for (const cell of [...row.children].slice(2) as HTMLTableCellElement[])
+      cell.dataset["heading"] = headings[cell.cellIndex];
+  }
   return [
-    table(headings, found.slice(0, MOST_ROWS).map(recorderRow)),
+    table(headings, rows),
     hidden > 0 && h("p", "hint", `${count(hidden)} more. Filter to find one.`),
   ];
 }
@@ -180,7 +185,7 @@ export async function healthView({ signal }: Visit): Promise<HTMLElement> {
   let status = await get<Status>("status", {}, signal);
   const warnings = h("div", "warnings");
   const cards = h("div", "cards");
-  const recorders = h("div", "");
+  const recorders = h("div", "scroll");
   const filter = h("input", { type: "search", placeholder: "Machine, zone or address" });
 
   const draw = () => {

@@ -39,6 +39,10 @@ export function releaseButton(mark: Watched<Mark>): HTMLElement {
   return element;
 }
 
+export function restoreButton({ id, version }: Mark): HTMLElement {
+  return changeButton(id, "Restore", () => change("POST", `marks/${id}/restore`, { version }));
+}
+
 /** Shows the mark afresh once someone has purged or restored it. */
 export function followRelease({ id, released }: Mark, signal: AbortSignal): void {
   poll(
@@ -56,7 +60,7 @@ export function followRelease({ id, released }: Mark, signal: AbortSignal): void
 
 /** Of a purged mark, only the id may be known. */
 export function releasedNotice(mark: Mark, { by, unix_ms, until_unix_ms }: Release): HTMLElement {
-  const { id, version, session, step, note } = mark;
+  const { session, step, note } = mark;
   const ways =
     until_unix_ms === null
       ? [
@@ -70,7 +74,7 @@ export function releasedNotice(mark: Mark, { by, unix_ms, until_unix_ms }: Relea
             "",
             `It can be restored until ${dateTime(until_unix_ms)}, unless the bin fills up.`,
           ),
-          changeButton(id, "Restore", () => change("POST", `marks/${id}/restore`, { version })),
+          restoreButton(mark),
         ];
   return h(
     "div",

@@ -53,8 +53,8 @@ const MOST_KEPT = 50;
 /** The last answer about each value of each build, for whoever comes back to it. */
 const kept = new Map<string, { step: number; blame: Blame }>();
 
-function keyOf({ chosen, path }: Scene, { options: { mark, build, afresh } }: Rerun): string {
-  return address(mark, { build, afresh, from: chosen?.first, path: path.value });
+function keyOf({ path }: Scene, { options: { mark, build, afresh, start } }: Rerun): string {
+  return address(mark, { build, afresh, start, path: path.value });
 }
 
 function keep(key: string, step: number, blame: Blame): void {
@@ -125,7 +125,7 @@ export class BlameSection {
         fill(answer, ...answerOf(scene, blame));
       },
       (error: unknown) => {
-        const command = blameCommand(scene, step, Boolean(rerun.options.build));
+        const command = blameCommand(scene, step, rerun.options.start);
         fill(answer, problem(error), commandLine(command));
       },
     );

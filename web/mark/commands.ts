@@ -9,19 +9,21 @@ function quoted(word: string): string {
   return `'${word.replace(/\p{C}/gu, "").replace(/^-+/, "").replaceAll("'", `'\\''`)}'`;
 }
 
+const flag = (name: string, step?: number) => (step === undefined ? "" : ` ${name} ${step}`);
+
 function patchFlags({ build, afresh }: Scene): string {
   return `${build ? " --build PATCHED.so" : ""}${afresh ? " --afresh" : ""}`;
 }
 
 export function rerunCommand(scene: Scene): string {
   const { mark, chosen } = scene;
-  const steps = chosen ? ` --from ${chosen.first} --to ${chosen.last}` : "";
+  const steps = flag("--from", chosen.from) + flag("--to", chosen.to);
   return `tickrec rerun ${shortId(mark.value.id)}${patchFlags(scene)}${steps}`;
 }
 
-export function blameCommand(scene: Scene, step: number, isPatched: boolean): string {
-  const from = scene.chosen ? ` --from ${scene.chosen.first}` : "";
-  const flags = `--step ${step}${isPatched ? patchFlags(scene) + from : ""}`;
+/** `start` is where the patch takes over, or undefined for the original. */
+export function blameCommand(scene: Scene, step: number, start: number | undefined): string {
+  const flags = `--step ${step}${start === undefined ? "" : patchFlags(scene) + flag("--from", start)}`;
   return `tickrec blame ${shortId(scene.mark.value.id)} ${quoted(scene.path.value)} ${flags}`;
 }
 

@@ -14,12 +14,12 @@ import {
   table,
   toast,
 } from "../common/dom";
-import { stepsText } from "../common/format";
+import { shortId, stepsText } from "../common/format";
 import { address, navigate, type Params } from "../common/router";
 import type { Mark, Report } from "../common/types";
 import { OUTLIVED } from "./heading";
 import type { Scene } from "./scene";
-import { addressOf, asParams, goTo } from "./stretches";
+import { addressOf, goTo } from "./stretches";
 
 /** The last report, which saves making it again after an upload, or on a move to another stretch. */
 let last: { key: string; report: Report } | undefined;
@@ -49,28 +49,44 @@ export function awaitedBanner(scene: Scene, comparison: Params): HTMLElement {
   return h("div", "cautions", banner);
 }
 
+/** By mark: the build that is being compared, and what redraws the latest view's button. */
+const uploads = new Map<string, { name: string; showState: () => void }>();
+
 /** Asks for a game library, and compares it as the command does, whatever is on the screen. */
-export function patchChooser({ mark, signal }: Scene): HTMLElement {
+export function patchChooser({ mark }: Scene): HTMLElement {
   const { id } = mark.value;
   const label = "Compare a patched build…";
   const input = h("input", { type: "file", hidden: true });
   const chooser = button("", () => input.click(), label);
+  const showState = () => {
+    const name = uploads.get(id)?.name;
+    chooser.disabled = name !== undefined;
+    fill(chooser, name === undefined ? label : `Re-running with ${name}…`);
+  };
+  const running = uploads.get(id);
+  if (running) running.showState = showState;
+  showState();
   const upload = async (file: File) => {
     const asked = mark.value;
-    chooser.disabled = true;
-    fill(chooser, `Re-running with ${file.name}…`);
+    const own = { name: file.name, showState };
+    uploads.set(id, own);
+    showState();
     try {
       if (file.size === 0)
         throw new Error(`The file ${file.name} is empty. Is it still being built?`);
       const report = await send<Report>("POST", `marks/${id}/rerun/report`, {}, file);
       last = { key: keyOf(asked, { build: report.build }), report };
-      if (!signal.aborted) navigate(address(`/marks/${id}`, { build: report.build }));
+      // A move to another stretch ends the visit, but not the wait for this.
+      if (location.pathname === address(`/marks/${id}`))
+        navigate(address(`/marks/${id}`, { build: report.build }));
+      else
+        toast(`Mark ${shortId(id)}, with ${file.name}: ${report.text.split("\n")[0] ?? ""}`, "bad");
     } catch (error) {
       toast(messageOf(error), "bad");
     }
-    chooser.disabled = false;
+    uploads.delete(id);
     input.value = "";
-    fill(chooser, label);
+    own.showState();
   };
   input.onchange = () => {
     if (input.files?.[0]) void upload(input.files[0]);
@@ -92,8 +108,7 @@ function toneOf(verdict: string): Tone {
 /** Offered where the verdict's own advice is `--afresh`. */
 function afreshButton({ mark, chosen, build, afresh }: Scene, report: Report): Child {
   const advice = [report, report.cut_short, ...report.obstacles].map((one) => one?.advice).join();
-  const again = () =>
-    navigate(address(`/marks/${mark.value.id}`, { build, afresh: 1, ...asParams(chosen) }));
+  const again = () => navigate(address(`/marks/${mark.value.id}`, { build, afresh: 1, ...chosen }));
   return !afresh && advice.includes("--afresh") && button("afresh", again, "Compare afresh");
 }
 

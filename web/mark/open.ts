@@ -9,8 +9,8 @@ import { differenceIn, firstDifferingPath, reportOn } from "./compare";
 import { Film } from "./film";
 import { Playhead } from "./playhead";
 import { Rerun } from "./rerun";
-import type { Scene, Surroundings } from "./scene";
-import { asParams, contains, MOST_STEPS, stretchAround, stretchIn, whyNotShown } from "./stretches";
+import type { Ends, Scene, Surroundings } from "./scene";
+import { contains, MOST_STEPS, stretchAround, stretchIn, whyNotShown } from "./stretches";
 
 const MOST_NEIGHBOURS = 200;
 /** Screenshots and the proof arrive in the seconds after F8. Little changes later. */
@@ -20,7 +20,7 @@ const FAULTS = [4, 5, 6, 7, 8, 11];
 
 export interface Opened {
   scene: Scene;
-  /** Why it does not open at the step that the link names, if so. */
+  /** Why it does not open at the step that the link names, or else at the first difference, if so. */
   missedStep: string | undefined;
   report: Report | undefined;
 }
@@ -127,16 +127,18 @@ function keepFresh({ mark, surroundings, held, signal }: Scene): void {
   );
 }
 
-/** As in `tickrec rerun`, the window gives whichever end a link leaves open. */
-function stepsChosen({ window }: Mark, held: Steps, query: URLSearchParams): Steps | undefined {
-  if (!query.has("build") || (!query.has("from") && !query.has("to"))) return undefined;
+/** A link with no `from` gets none: that would ask another question than `tickrec rerun` does. */
+function endsChosen({ window }: Mark, held: Steps, query: URLSearchParams): Ends {
+  if (!query.has("build") || (!query.has("from") && !query.has("to"))) return {};
   const ends = {
-    from: query.get("from") ?? String(window.first),
+    from: query.get("from") ?? "0",
     to: query.get("to") ?? String(window.last),
   };
   const chosen = stretchIn(new URLSearchParams(ends), held);
-  if (!chosen) toast("The link's steps make no sense, so the mark's window is compared.", "bad");
-  return chosen;
+  if (chosen)
+    return query.has("from") ? { from: chosen.first, to: chosen.last } : { to: chosen.last };
+  toast("The link's steps make no sense, so the mark's window is compared.", "bad");
+  return {};
 }
 
 const afreshIn = (query: URLSearchParams) => (query.get("afresh") === "1" ? 1 : undefined);
@@ -147,12 +149,12 @@ const afreshIn = (query: URLSearchParams) => (query.get("afresh") === "1" ? 1 : 
  */
 async function comparisonOf(
   mark: Mark,
-  chosen: Steps | undefined,
+  chosen: Ends,
   { query, signal }: Visit,
 ): Promise<{ report?: Report; awaited?: Params }> {
   const [build, afresh] = [query.get("build"), afreshIn(query)] as const;
   if (!build) return {};
-  const comparison = { build, afresh, ...asParams(chosen) };
+  const comparison = { build, afresh, ...chosen };
   try {
     return { report: await reportOn(mark, comparison, signal) };
   } catch (error) {
@@ -163,10 +165,14 @@ async function comparisonOf(
 }
 
 function whyNotAt(query: URLSearchParams, scene: Scene): string | undefined {
-  const { playhead } = scene;
+  const { playhead, firstDifference, held } = scene;
   const asked = numberIn(query, "step");
-  if (!query.has("step") || asked === playhead.step.value) return undefined;
   const instead = `This is step ${playhead.step.value}.`;
+  if (!query.has("step")) {
+    if (firstDifference === undefined || contains(held.value, firstDifference)) return undefined;
+    return `The first difference cannot be shown. ${whyNotShown(scene, firstDifference)} ${instead}`;
+  }
+  if (asked === playhead.step.value) return undefined;
   if (asked === undefined) return `The link's step is not a number. ${instead}`;
   return `${whyNotShown(scene, asked)} ${instead}`;
 }
@@ -175,15 +181,22 @@ export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
   const { query, signal } = visit;
   const surroundings = await surroundingsOf(mark, signal);
   const held = heldSteps(mark, surroundings);
-  const chosen = stepsChosen(mark, held, query);
+  const chosen = endsChosen(mark, held, query);
   const { report, awaited } = await comparisonOf(mark, chosen, visit);
   const build = report?.build;
   const afresh = report && afreshIn(query);
   const firstDifference = report && (differenceIn(report) ?? report.patched?.stop)?.step;
-  const compared = report && (chosen ?? { first: report.first_step, last: report.last_step });
-  const usual = firstDifference === undefined ? mark.step : firstDifference - 1;
+  const isStartChosen = chosen.from !== undefined;
+  const compared = report && {
+    first: chosen.from ?? report.first_step,
+    last: chosen.to ?? report.last_step,
+  };
+  const isDifferenceHeld = firstDifference !== undefined && contains(held, firstDifference);
+  const usual = isDifferenceHeld ? firstDifference - 1 : mark.step;
   const steps = compared
-    ? (chosen ?? stepsToCompare(mark, held, compared, numberIn(query, "step") ?? usual))
+    ? isStartChosen
+      ? compared
+      : stepsToCompare(mark, held, compared, numberIn(query, "step") ?? usual)
     : stepsToPlay(mark, held, query);
   const usualPath = report && !query.has("step") ? firstDifferingPath(report) : "";
   const differsHere = firstDifference !== undefined && contains(steps, firstDifference);
@@ -192,12 +205,17 @@ export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
   const playhead = new Playhead(steps, mark.steps_per_second || 30, wanted, signal);
   const options = { mark: mark.id, steps, opening: playhead.step.value, signal };
   const original = new Film(new Rerun(options), playhead.step);
-  const early = !chosen && report?.question === "session" ? 1 : undefined;
   const patched =
     build &&
     report.verdict !== "inconclusive" &&
     new Film(
-      new Rerun({ ...options, build, afresh, whole: chosen ? undefined : 1, early }),
+      new Rerun({
+        ...options,
+        build,
+        afresh,
+        start: chosen.from ?? report.first_step,
+        isStartChosen,
+      }),
       playhead.step,
     );
   const lostFrom = steps.first === mark.window.first ? mark.asked.first : steps.first;
@@ -211,7 +229,7 @@ export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
     build,
     awaited,
     compared,
-    chosen: report && chosen,
+    chosen: report ? chosen : {},
     afresh,
     films: patched ? [original, patched] : [original],
     path: new Watched(query.get("path") ?? usualPath ?? ""),

@@ -11,10 +11,10 @@ export interface RerunOptions {
   /** A patched build that the worker already has. */
   build?: string;
   afresh?: 1;
-  /** The steps are only those to show: nobody has chosen that the patch takes over there. */
-  whole?: 1;
-  /** With that: the verdict is of a play from step 0, and not from the mark's window. */
-  early?: 1;
+  /** Where that takes over, as it did for its verdict, whatever becomes of the mark's window. */
+  start?: number;
+  /** The user chose that step, and it is the first of `steps`. */
+  isStartChosen?: boolean;
   /** The step that is wanted first. */
   opening: number;
   signal: AbortSignal;
@@ -72,8 +72,7 @@ export class Rerun {
 
   /** It looks back past these steps, but not past where a patch takes over. */
   blame(step: number, path: string, signal: AbortSignal): Promise<Blame> {
-    const { mark, steps, build, afresh, whole, early } = this.options;
-    const from = build && !whole ? steps.first : early && 0;
+    const { mark, build, afresh, start: from } = this.options;
     return get<Blame>(`marks/${mark}/rerun/blame`, { path, step, from, build, afresh }, signal);
   }
 
@@ -91,8 +90,10 @@ export class Rerun {
   }
 
   private ask<T>(getter: typeof getExact, view: string, params: Params): Promise<T> {
-    const { mark, steps, build, afresh, whole, early, signal } = this.options;
-    const all = { from: steps.first, to: steps.last, build, afresh, whole, early, ...params };
+    const { mark, steps, build, afresh, start, isStartChosen, signal } = this.options;
+    // A worker of 0.3.0 knows only `early`.
+    const takeOver = build && !isStartChosen && { whole: 1, start, early: start ? undefined : 1 };
+    const all = { from: steps.first, to: steps.last, build, afresh, ...takeOver, ...params };
     return getter<T>(`marks/${mark}/rerun/${view}`, all, signal);
   }
 }

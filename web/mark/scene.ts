@@ -15,6 +15,9 @@ export interface Surroundings extends Timeline {
   neighbours: Mark[];
 }
 
+/** As `--from` and `--to`. A patch is not tried on the steps before a chosen `from`. */
+export type Ends = Partial<Record<"from" | "to", number>>;
+
 /** All that the panels of one open mark share. */
 export interface Scene {
   mark: Watched<Mark>;
@@ -32,8 +35,8 @@ export interface Scene {
   awaited: Params | undefined;
   /** The steps that its verdict is on. It shows no others, so moving about never changes that. */
   compared: Steps | undefined;
-  /** The steps that the user chose for it. Otherwise it is on those that the command takes. */
-  chosen: Steps | undefined;
+  /** The ends that the user chose for it. It takes any other as the command does. */
+  chosen: Ends;
   /** Set if its new state starts with no past. */
   afresh: 1 | undefined;
   /** The original's, then the patched build's if there is one whose world can be trusted. */

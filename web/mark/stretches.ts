@@ -18,8 +18,6 @@ export function stretchAround(wanted: number, mark: Mark, held: Steps): Steps {
   return { first: Math.max(first, last - MOST_STEPS), last };
 }
 
-export const asParams = (steps: Steps | undefined) => ({ from: steps?.first, to: steps?.last });
-
 /** The stretch that a link names, if it does. */
 export function stretchIn(query: URLSearchParams, held: Steps): Steps | undefined {
   const [from, to] = [numberIn(query, "from"), numberIn(query, "to")];
@@ -34,7 +32,7 @@ export function addressOf(scene: Scene, step = scene.playhead.step.value): strin
     step,
     path: path.value,
     client: client.value === mark.value.client ? undefined : client.value,
-    ...(build ? { build, afresh, ...asParams(chosen) } : awaited),
+    ...(build ? { build, afresh, ...chosen } : awaited),
   });
 }
 

@@ -7,6 +7,7 @@ import { FactsEditor } from "../common/facts";
 import { clamp, dateTime, shortId, time } from "../common/format";
 import { address } from "../common/router";
 import type { Mark, MarkList } from "../common/types";
+import { restoreButton } from "../mark/bin";
 import type { Section } from "./sections";
 
 /** A mark's screenshots are added within this time after F8. */
@@ -22,12 +23,21 @@ export interface Row {
   isListed: boolean;
 }
 
-function rowOf(first: Mark, { spansRooms }: Section): Row {
+function rowOf(first: Mark, { spansRooms, marks: [head] }: Section): Row {
+  const day = (mark?: Mark) => new Date(mark?.made_unix_ms ?? 0).toDateString();
+  const needsDate = spansRooms ?? day(first) !== day(head);
   const mark = new Watched(first);
   const href = address(`/marks/${first.id}`);
   const thumbnail = h("a", { href, className: "thumbnail", tabIndex: -1 });
   const badges = h("div", "badges");
   mark.watch((now) => fill(badges, ...badgesOf(now)));
+  const restoring = h("div", "restoring");
+  let offered: number | undefined;
+  mark.watch((now) => {
+    const version = now.released?.until_unix_ms ? now.version : undefined;
+    if (version !== offered) fill(restoring, version !== undefined && restoreButton(now));
+    offered = version;
+  });
   const editor = new FactsEditor(mark);
   const byline = h(
     "div",
@@ -35,7 +45,7 @@ function rowOf(first: Mark, { spansRooms }: Section): Row {
     first.tester && h("span", "tester", userText(first.tester)),
     spansRooms && first.room && h("span", "", userText(first.room)),
     // A gateway that started after a release knows only the mark's id.
-    first.session && h("span", "", (spansRooms ? dateTime : time)(first.made_unix_ms)),
+    first.session && h("span", "", (needsDate ? dateTime : time)(first.made_unix_ms)),
     first.session && h("span", "", `step ${first.step}`),
     h("code", "", shortId(first.id)),
   );
@@ -46,7 +56,7 @@ function rowOf(first: Mark, { spansRooms }: Section): Row {
     byline.append(...(tags = tagsOf(now)));
   });
   const summary = h("div", "summary", link(href, "note", noteOf(first)), byline);
-  const element = h("article", "mark-row", thumbnail, summary, badges, editor.element);
+  const element = h("article", "mark-row", thumbnail, summary, badges, restoring, editor.element);
   return { mark, element, thumbnail, editor, isListed: true };
 }
 

@@ -17,13 +17,18 @@ export interface Section {
 
 type Playtest = [newest: Mark, ...older: Mark[]];
 
+/** The bin is in the order of release, so a mark may be newer than the one before it. */
 function playtestsOf(newestFirst: Mark[]): Playtest[] {
   const playtests: Playtest[] = [];
   const latest = new Map<string, Playtest>();
   for (const mark of newestFirst) {
     const playtest = latest.get(mark.room);
     const previous = playtest?.at(-1);
-    if (playtest && previous && previous.made_unix_ms - mark.made_unix_ms <= PLAYTEST_GAP_MS) {
+    if (
+      playtest &&
+      previous &&
+      Math.abs(previous.made_unix_ms - mark.made_unix_ms) <= PLAYTEST_GAP_MS
+    ) {
       playtest.push(mark);
     } else {
       const fresh: Playtest = [mark];

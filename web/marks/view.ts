@@ -16,6 +16,8 @@ const PAGE_MARKS = 200;
 /** A search reads every mark that the gateway has, so a slow one is repeated less often. */
 const PAUSE_PER_SEARCH_TIME = 200;
 const PAUSE_LIMITS_MS = [3000, 30_000] as const;
+/** After this, the rows of the last search would be taken for the answer. */
+const UNNOTICED_WAIT_MS = 300;
 
 interface Page {
   list: MarkList;
@@ -36,6 +38,12 @@ function nothingFound(params: Params): HTMLElement {
     filtered
       ? link(address("/"), "", "Clear the filters")
       : h("p", "", "When a tester presses F8, the mark appears here."),
+    !/released|any/.test(String(params["state"])) &&
+      link(
+        address("/", { ...params, after: "", state: "released" }),
+        "bin",
+        "Look in the bin, among released marks",
+      ),
   );
 }
 
@@ -45,11 +53,14 @@ class Results {
   rows: MarkRows | undefined;
   pauseMs: number = PAUSE_LIMITS_MS[0];
   private params: Params = {};
+  /** What the gateway was last asked for those. */
+  private asked: Params = {};
   private grouping = "";
   /** When the newest mark of the next page may have been made. */
   private nextPageMs = -Infinity;
   private showing = new AbortController();
   private readonly news = h("span", "");
+  private readonly newsButton = button("primary", () => void this.show());
   private readonly total = h("strong", "");
   private readonly share = h("span", "dim");
   private readonly age = h("span", "dim age");
@@ -71,6 +82,12 @@ class Results {
     const { signal } = (this.showing = new AbortController());
     history.replaceState(null, "", address("/", params));
     this.body.ariaBusy = "true";
+    const waiting = setTimeout(() => {
+      if (signal.aborted) return;
+      if (this.rows) return fill(this.age, "searching…");
+      fill(this.summary);
+      fill(this.body, h("div", "loading", "Searching…"));
+    }, UNNOTICED_WAIT_MS);
     try {
       const page = await this.load(signal);
       this.draw(page, signal, isSameSearch ? this.rows : undefined);
@@ -79,6 +96,8 @@ class Results {
       this.rows = undefined;
       fill(this.summary);
       fill(this.body, problem(error));
+    } finally {
+      clearTimeout(waiting);
     }
     if (!signal.aborted) this.body.ariaBusy = "false";
   }
@@ -102,10 +121,10 @@ class Results {
     if (rows !== this.rows) return;
     const marks = fresh > 0 ? count(fresh, "new mark") : count(unshown.length, "older mark");
     const label = isRegrouped ? "Show new groups" : `Show ${marks}`;
-    fill(
-      this.news,
-      (unshown.length > 0 || isRegrouped) && button("primary", () => void this.show(), label),
-    );
+    // It stays in its place, and so keeps the focus.
+    fill(this.newsButton, label);
+    if (unshown.length === 0 && !isRegrouped) fill(this.news);
+    else if (!this.newsButton.isConnected) fill(this.news, this.newsButton);
   }
 
   private async load(signal: AbortSignal): Promise<Page> {
@@ -113,7 +132,7 @@ class Results {
   }
 
   private async arrange(list: MarkList, signal: AbortSignal): Promise<Page> {
-    const { params } = this;
+    const params = this.asked;
     if (!params["group"] || params["group"] === "false" || list.marks.length === 0)
       return { list, sections: byRoom(list.marks), grouping: "" };
     const whole = { ...params, after: undefined, limit: PAGE_MARKS };
@@ -121,8 +140,18 @@ class Results {
     return { list, sections: byBug(list.marks, found), grouping: JSON.stringify(found.groups) };
   }
 
+  /** The gateway takes so few digits for a word alone, since a search can also release marks. */
   private async search(signal: AbortSignal): Promise<MarkList> {
-    const params = { ...this.params, group: undefined, limit: PAGE_MARKS };
+    const { params } = this;
+    const list = await this.ask(params, signal);
+    const id = String(params["text"]).toLowerCase();
+    const isById = list.total === 0 && !params["id"] && /^[0-9a-f]{4,7}$/.test(id);
+    this.asked = isById ? { ...params, text: undefined, id } : params;
+    return isById ? this.ask(this.asked, signal) : list;
+  }
+
+  private async ask(filters: Params, signal: AbortSignal): Promise<MarkList> {
+    const params = { ...filters, group: undefined, limit: PAGE_MARKS };
     const response = await request("marks", params, { signal });
     const list = (await response.json()) as MarkList;
     const searchMs = Number(

@@ -318,7 +318,7 @@ void add_recording_routes(http::Site& site, const Backend& backend) {
   const auto reruns = std::make_shared<Reruns>(backend.host);
   const auto add_view = [&](const std::string& view, std::vector<std::string> parameters) {
     parameters.insert(parameters.end(),
-                      {"from", "to", "build", "ignore", "afresh", "whole", "early"});
+                      {"from", "to", "build", "ignore", "afresh", "whole", "early", "start"});
     const std::string path = "/api/v1/marks/*/rerun/" + view;
     const auto rerun = std::bind_front(ask_worker, backend, reruns, view);
     site.add({"GET", path, kReaders, rerun, parameters});

@@ -1,5 +1,7 @@
 #include "gateway/query/search.hpp"
 
+#include <utf8proc.h>
+
 #include <algorithm>
 #include <charconv>
 #include <sstream>
@@ -83,6 +85,20 @@ bool may_be_an_id(const std::string& word) {
   return word.size() >= kFewestDigits && word.find_first_not_of("0123456789abcdef") == word.npos;
 }
 
+// A Japanese keyboard types a wide space, and a copied text may have a space that does not break.
+std::string with_plain_spaces(std::string_view text) {
+  std::string plain;
+  while (!text.empty()) {
+    utf8proc_int32_t letter = 0;
+    const auto size = utf8proc_iterate(reinterpret_cast<const utf8proc_uint8_t*>(text.data()),
+                                       std::ssize(text), &letter);
+    const std::string_view bytes = text.substr(0, std::max<utf8proc_ssize_t>(size, 1));
+    plain += size > 0 && utf8proc_category(letter) == UTF8PROC_CATEGORY_ZS ? " " : bytes;
+    text.remove_prefix(bytes.size());
+  }
+  return plain;
+}
+
 class MarkMatcher {
  public:
   MarkMatcher(const protocol::MarkFilter& filter, const Index& index, const Now& now)
@@ -96,7 +112,7 @@ class MarkMatcher {
     limits::check_bytes("the other filters", filter.ByteSizeLong() - filter.text().size(),
                         limits::kNoteBytes);
     folded_tag_ = fold_case(filter.tag());
-    std::istringstream text(fold_case(filter.text()));
+    std::istringstream text(with_plain_spaces(fold_case(filter.text())));
     for (std::string word; text >> word;) words_.push_back(word);
   }
 

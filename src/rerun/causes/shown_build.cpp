@@ -3,9 +3,20 @@
 namespace tickrec::rerun {
 
 Step patch_start(Recording& recording, const StepChoice& choice, StepRange steps) {
-  if (choice.from) return steps.first;
-  return std::min(steps.first, recording.mark() != nullptr ? recording.window().first
-                                                           : recording.with_lead_up(steps).first);
+  if (choice.from) return std::min(Step(*choice.from), steps.first);
+  if (recording.mark() != nullptr) {
+    const Step window = recording.window().first;
+    if (window <= steps.first && window < steps.last) return window;
+    if (recording.reaches({Step(0), steps.last})) return Step(0);
+  }
+  const Step earliest = std::min(steps.first, recording.with_lead_up(steps).first);
+  if (earliest == steps.last && earliest != Step(0)) {
+    fail(Cause::kRefused,
+         "a patch cannot play step {}: the step before it is not kept. Leave --build out to see "
+         "the world that it would take over",
+         steps.last);
+  }
+  return earliest;
 }
 
 ShownBuild::ShownBuild(Recording& recording, Trial trial)

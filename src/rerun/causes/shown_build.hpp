@@ -4,8 +4,9 @@
 
 namespace tickrec::rerun {
 
-// Where a patch takes over so that `steps` can be looked at: at the chosen `from`, or else where a
-// re-run would start it, unless they begin earlier.
+// Where a patch takes over so that `steps` can be looked at: at the chosen `from`, or else at the
+// window's start. For earlier steps it is step 0, where a verdict on them starts, or the earliest
+// that is kept. Throws kRefused if the patch would then have played none of them.
 Step patch_start(Recording& recording, const StepChoice& choice, StepRange steps);
 
 // The build whose world someone looks at: a trial's patch, or else the recorded one.

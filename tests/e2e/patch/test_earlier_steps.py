@@ -131,3 +131,19 @@ def test_a_harmless_patch_is_confirmed_though_its_function_has_kept_an_exception
     report = shop.try_patch(game, "/* more */", "if (n > 999999) gold += 3;")
     assert report["verdict"] == "identical"
     assert shop.try_patch(game, '"x"', '"y"')["verdict"] not in ("identical", "equivalent")
+
+
+def test_a_look_before_the_window_shows_the_patchs_own_past(shop, session):
+    patch = "--build", shop.build(edited(BOSS, "500", "900"))
+
+    def said(command, *arguments):
+        return shop.tickrec(command, session, *arguments, *patch).stdout
+    for step in 300, LAST - 300:
+        assert said("inspect", "hp", "--step", step) == "hp = 900\n"
+    assert said("blame", "hp", "--step", 300).startswith("step 200: 0 -> 900 at ")
+    assert said("history", "hp", "--to", 300) == "step 300: 900\n"
+    assert said("diff", 200, 201, "hp") == "No value differs.\n"
+    assert said("inspect", "hp", "--step", 300, "--from", 250) == "hp = 500\n"
+    assert said("inspect", "hp") == "hp = 500\n"
+    assert said("inspect", "hp", "--from", 0) == "hp = 900\n"
+    assert said("diff", 199, 200, "hp", "--from", 150) == "hp: 0 -> 900\n"

@@ -1,0 +1,109 @@
+"""A comparison shows the very play that its verdict is of, and the commands show it too."""
+import json
+
+import pytest
+from selenium.webdriver import Keys
+
+import test_web
+from api_client import Client
+from harness import DIFFERS, wait_until
+from test_web import shows_step
+from test_web_truth import open_mark
+from workshop import Workshop, edited, mark_in, world
+
+browser, cluster = test_web.browser, test_web.cluster
+
+GAME = world("int health = 1000;", "if (n % 100 == 50) health -= 10; /* more */")
+# The page's uploads are sent only once the test calls send().
+HOLD_UPLOADS = """
+const [real, sent] = [window.fetch, new Promise((resolve) => (window.send = resolve))];
+window.fetch = async (url, init) => {
+    if (init?.method === "POST") await sent;
+    return real(url, init);
+};"""
+
+
+@pytest.fixture(scope="module")
+def builds(tmp_path_factory):
+    """The original, a patch to step 50 alone, and one to every hundredth step."""
+    return Workshop(tmp_path_factory.mktemp("builds")).build_all(
+        GAME, edited(GAME, "/* more */", "health += n == 50;"), edited(GAME, "-= 10", "-= 9"))
+
+
+def sent(cluster, mark, patch):
+    api = Client(cluster)
+    api.connection.request("POST", f"/api/v1/marks/{mark}/rerun/report", patch.read_bytes(),
+                           {"Authorization": f"Bearer {api.token}"})
+    return json.load(api.connection.getresponse())["build"]
+
+
+def shows_values(browser, original, patched):
+    wait_until(lambda: f"value {original} {patched}" in " ".join(browser.find("body").text.split()),
+               "both values are shown")
+
+
+def test_the_offered_blame_gives_the_pages_answer(cluster, browser, builds):
+    mark = mark_in(cluster, builds[0], 1200)
+    open_mark(cluster, browser, mark, f"?build={sent(cluster, mark, builds[1])}&step=1100&path=health")
+    browser.click(".blame:not([hidden]) > button")
+    browser.expect(".blame .change", "Step 1050: 901 → 891")
+    browser.driver.execute_script("""
+        const real = fetch;
+        window.fetch = (url, init) =>
+            url.includes("/blame") ? Promise.resolve(new Response("", {status: 400})) : real(url, init);""")
+    browser.press("b")
+    browser.expect(".blame .command", "--build")
+    _, *words = browser.texts(".blame .command code")[-1].replace("PATCHED.so", str(builds[1])).split()
+    assert cluster.tickrec(*words).stdout.startswith("step 1050: 901 -> 891")
+
+
+@pytest.mark.parametrize("patch, last, step, values", [
+    (1, 1000, 50, (990, 991)), (1, 500, 50, (990, 991)), (2, 550, 550, (940, 941))])
+def test_a_link_that_names_only_the_last_step_asks_what_the_command_does(
+        cluster, browser, builds, patch, last, step, values):
+    mark = mark_in(cluster, builds[0], 1200)
+    report = cluster.json("rerun", mark, "--build", builds[patch], "--to", last, code=DIFFERS)
+    assert report["first_difference"]["step"] == step
+    build = sent(cluster, mark, builds[patch])
+    open_mark(cluster, browser, mark, f"?build={build}&to={last}&path=health")
+    browser.find(".difference")
+    assert browser.texts(".difference h2") == [f"First difference: step {step}"]
+    shows_values(browser, *values)
+    browser.press(Keys.LEFT)
+    wait_until(lambda: f"step={step - 1}" in browser.driver.current_url, "the address follows")
+    assert "from=" not in browser.driver.current_url
+
+
+def test_a_widening_does_not_move_the_play_of_an_open_comparison(cluster, browser, builds):
+    mark = mark_in(cluster, builds[0], 1200)
+    open_mark(cluster, browser, mark, f"?build={sent(cluster, mark, builds[2])}&path=health")
+    browser.expect(".difference h2", "step 950")
+    shows_values(browser, 900, 901)
+    cluster.tickrec("mark", mark, "--before=30s")
+    browser.press(Keys.END)
+    shows_step(browser, 1200)
+    shows_values(browser, 880, 883)
+
+
+def test_a_move_to_another_stretch_does_not_drop_a_running_comparison(cluster, browser, builds):
+    mark = mark_in(cluster, builds[0], 9000, lead=9000)
+    open_mark(cluster, browser, mark, "?step=100")
+    shows_step(browser, 100)
+    browser.driver.execute_script(HOLD_UPLOADS)
+    browser.find("input[type=file]").send_keys(str(builds[1]))
+    browser.press("m")
+    shows_step(browser, 9000)
+    assert "Re-running with game.so…" in browser.texts(".mark-head button")
+    browser.driver.execute_script("send()")
+    browser.expect(".difference h2", "step 50")
+
+
+def test_a_first_difference_that_the_mark_does_not_hold_is_said_to_be_so(cluster, browser, builds):
+    mark = mark_in(cluster, builds[0], 22_000)
+    open_mark(cluster, browser, mark, f"?build={sent(cluster, mark, builds[1])}")
+    browser.expect(".difference h2", "step 50")
+    banners = browser.texts(".mark-head .banner")
+    if not banners:  # The room outran its bases, so the mark holds the session's start.
+        return shows_step(browser, 50)
+    assert "This mark has no step 50" in banners[0]
+    shows_step(browser, 22_000)
