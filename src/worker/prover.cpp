@@ -88,11 +88,13 @@ os::Task<Verify::Reply> Prover::prove(const Verify& order) {
     stack = stack_edit_of(recording);
     report = rerun_quietly(recording, recording.window(), bench);
     if (report.verdict() == Verdict::kInconclusive && report.last_matched > report.checkpoint_step)
-      throw Error(Cause::kRefused, report.doubt->reason);
+      throw Error(Cause::kRefused, report.why_inconclusive()->reason);
     if (report.verdict() == Verdict::kInconclusive)
       fail(Cause::kRefused, "it re-runs, but the live room has no hash of {}", report.steps);
     // The step in which the room died was played too, to the end of its record.
-    if (report.outlived_live_room) report.steps.last = recording.window().last;
+    if (!report.outlived_live_room) return;
+    report.covered.by_messages.add({report.steps.last, recording.window().last});
+    report.steps.last = recording.window().last;
   };
   const auto job = [&](const Bench& bench) {
     try {

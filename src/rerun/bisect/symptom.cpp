@@ -31,7 +31,7 @@ Symptom symptom_of(const Report& report) {
 Finding look_for(Symptom symptom, const Report& report) {
   if (report.is_void()) return unanswered(*report.doubt);
   if (symptom == Symptom::kDiffers || symptom == Symptom::kPlaysAsRecorded) {
-    if (report.doubt) return unanswered(*report.doubt);
+    if (const auto doubt = report.why_inconclusive()) return unanswered(*doubt);
     const bool differs = report.first_departure().has_value();
     return {differs == (symptom == Symptom::kDiffers) ? kBad : kGood, how_it_plays(report)};
   }

@@ -64,7 +64,7 @@ std::optional<Step> first_failure_of(const Side& side) {
 }
 
 std::string how_it_departs(const Report& report) {
-  if (!report.first_difference) return report.doubt.value().reason;
+  if (!report.first_difference) return report.why_inconclusive().value().reason;
   const types::Difference& first = report.first_difference->fields.front();
   return fmt::format("in step {} {} is {}, and was {}.", report.first_difference->step, first.path,
                      first.patched, first.original);
@@ -108,7 +108,8 @@ std::optional<Evidence> judge(const Report& report, Step first, std::string& exp
     };
     explanation =
         fmt::format("the build {}, but the original {}.", result(new_failure), result(failure));
-  } else if (!report.first_difference && !report.doubt && !report.possible_difference) {
+  } else if (!report.first_difference && !report.why_inconclusive() &&
+             !report.possible_difference) {
     explanation = "every step has the live room's messages and values.";
     return Evidence::kSamePlay;
   } else if (failure > first) {

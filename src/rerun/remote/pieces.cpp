@@ -87,6 +87,10 @@ bool join_piece(Report& whole, StepRange steps, const PlayedPiece& piece) {
     whole.hashes.push_back(StateHash{piece.hashes(place)});
   for (int place = 0; place + 1 < piece.unverified_size(); place += 2)
     whole.unverified.add({Step(piece.unverified(place)), Step(piece.unverified(place + 1))});
+  StepSet played;
+  played.add({steps.first, steps.first + (finished - 1)});
+  whole.covered.by_hash.add(played.without(whole.unverified));
+  whole.covered.by_messages.add(played.within(whole.unverified));
   if (piece.has_last_matched()) whole.last_matched = Step(piece.last_matched());
   if (piece.has_full_hash() && steps.last == whole.steps.last)
     whole.full_hash = StateHash{piece.full_hash()};

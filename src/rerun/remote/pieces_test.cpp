@@ -22,6 +22,14 @@ TEST_F(Pieces, JoinWithOneHashForEachStep) {
   EXPECT_EQ(whole.hashes.size(), whole.steps.count());
 }
 
+TEST_F(Pieces, PassOnlyOnceTheyCoverEveryStep) {
+  EXPECT_EQ(Report().verdict(), Verdict::kInconclusive);
+  EXPECT_EQ(whole.verdict(), Verdict::kInconclusive);
+  EXPECT_EQ(whole.why_inconclusive().value().reason, "nothing was compared in steps 13 to 14.");
+  ASSERT_TRUE(join_piece(whole, rest, piece_with({3, 4, 5})));
+  EXPECT_EQ(whole.verdict(), Verdict::kIdentical);
+}
+
 TEST_F(Pieces, HaveOnlyTheLastStepsFullHash) {
   PlayedPiece middle = piece_with({3, 4});
   middle.set_full_hash(4);
@@ -43,6 +51,7 @@ TEST_F(Pieces, MayStopOnlyInTheLastStep) {
   crashed.mutable_stop()->set_step(14);
   ASSERT_TRUE(join_piece(whole, rest, crashed));
   EXPECT_EQ(whole.original.stop.value().step, Step(14));
+  EXPECT_EQ(whole.verdict(), Verdict::kIdentical);
 }
 
 }  // namespace

@@ -77,6 +77,8 @@ Report play(const Occasion& occasion, const PatchedStart& start) {
     later.patched.program = start.patched.program;
   }
   Report report = play_pair(occasion.recording, trial, later, occasion.patch_player, note);
+  if (later.patched.step > start.patched.step)
+    report.covered.by_hash.add({start.patched.step, later.patched.step});
   report.recorded_files.add(files);
   if (!report.doubt) instructions.vouch_for(occasion, start, report);
   doubt_endless_work(occasion, start, report);

@@ -5,6 +5,7 @@
 #include "base/limits.hpp"
 #include "base/text.hpp"
 #include "rerun/replay/traffic.hpp"
+#include "rerun/trial/decoder_probe.hpp"
 #include "rerun/trial/runner.hpp"
 #include "rerun/trial/server_inputs.hpp"
 #include "rerun/trial/side_by_side.hpp"
@@ -62,6 +63,7 @@ class PatchedPair {
 
   Report run(const PlayerOptions& patch_player) {
     const Step first = start_.patched.step;
+    patch_player_ = &patch_player;
     if (!log_stands_in() && !has_original_started_) start_original(first);
     if (log_stands_in() && !trial_.ignored_paths.empty()) {  // A wrong path is always an error.
       report_.not_compared =
@@ -163,10 +165,14 @@ class PatchedPair {
   }
 
   // Rule 36: for as long as the patch sends what the live room did, the recorded packets are still
-  // its own, and so is what it decodes. Nothing is known from the step in which it takes others.
+  // its own, and so is what it decodes. After that, only a change to its decoder counts. Nothing is
+  // known from the step in which it takes others.
   void end_at_other_inputs(Step unknown) {
-    if (report_.first_other_messages || !original_.replay || !patched_.replay ||
-        original_.replay->answer().decoded_inputs() == patched_.replay->answer().decoded_inputs())
+    if (!original_.replay || !patched_.replay) return;
+    const uint64_t originals = original_.replay->answer().decoded_inputs();
+    if (originals == patched_.replay->answer().decoded_inputs() ||
+        (report_.first_other_messages &&
+         decoder_.decodes_alike(patched_.replay->step(), originals, *patch_player_)))
       return;
     report_.cut_short = {unknown, doubt_about_inputs(patched_.replay->step())};
     patched_.replay.reset();
@@ -209,6 +215,7 @@ class PatchedPair {
 
   void note_agreement(Step step) {
     note_live_step(patched_.replay->record(), report_);
+    report_.covered.by_hash.add({step, step});
     const Answer& answer = patched_.replay->answer();
     if (answer.withholds_world()) return;
     show_as_original(*patched_.replay);
@@ -325,6 +332,8 @@ class PatchedPair {
     if (!report_.first_difference && patched_.replay->answer().has_missed_own_input() &&
         !original_.replay->answer().has_missed_own_input())
       doubt_other_inputs(step);
+    if (!report_.first_difference && !report_.possible_difference && !report_.doubt)
+      (has_same_bytes ? report_.covered.by_hash : report_.covered.by_values).add({step, step});
   }
 
   // Rule 36: the patch goes on to take the live room's inputs, and not those that it has decoded.
@@ -388,6 +397,8 @@ class PatchedPair {
   BytesView originals_world_;
   const std::optional<Step> stalled_step_ = stalled_step(recording_, trial_);
   const bool decodes_inputs_ = start_.decodes_inputs();
+  const PlayerOptions* patch_player_ = nullptr;  // While it runs.
+  DecoderProbe decoder_{recording_, trial_, start_};
   Report report_;
   Runner original_;
   Runner patched_;

@@ -13,7 +13,7 @@ using PatchedStep = std::function<void(Replay& patched)>;
 // Throws PastLiveRoomsDeath.
 Report play_pair(Recording& recording, const Trial& trial, const PatchedStart& start,
                  const PlayerOptions& patch_player, const PatchedStep& on_step = {});
-// The same without the original. It compares nothing, so its report is no verdict (rule 20).
+// The same without the original. It compares nothing, so its report is never a pass (rule 47).
 Report play_patch_alone(Recording& recording, const Trial& trial, const PatchedStart& start,
                         const PlayerOptions& patch_player);
 

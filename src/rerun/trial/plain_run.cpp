@@ -18,6 +18,8 @@ void play(Recording& recording, Runner& original, Report& report) {
     Replay& replay = *original.replay;
     if (trial.list_hashes) report.hashes.push_back(StateHash{replay.answer().hash()});
     note_live_step(replay.record(), report);
+    (replay.record().hash ? report.covered.by_hash : report.covered.by_messages)
+        .add({replay.step(), replay.step()});
     original.look();
     if (trial.on_checked) trial.on_checked(replay.record(), original.check.value());
     if (replay.at_end() && trial.hash_from_scratch) report.full_hash = replay.hash_from_scratch();

@@ -73,6 +73,16 @@ Json to_json(const std::vector<Obstacle>& obstacles) {
   return list;
 }
 
+// A stop is the evidence for its own step, and no later one can be played.
+std::optional<StepRange> uncovered_steps(const Report& report) {
+  StepRange steps = report.steps;
+  if (const std::optional<Stop>& stop = report.original.stop) {
+    if (stop->step == steps.first) return std::nullopt;
+    if (steps.contains(stop->step)) steps.last = stop->step - 1;
+  }
+  return report.covered.first_gap_in(steps);
+}
+
 bool is_held_to_hashes(const Report& report) {
   return !report.method || report.method == Method::kGraft;
 }
@@ -125,8 +135,10 @@ std::string list_fields(const StepDifference& difference, std::string_view first
 
 std::string verdict_line(const Report& report) {
   switch (report.verdict()) {
-    case Verdict::kInconclusive:
-      return fmt::format("Inconclusive: {}\n{}\n", report.doubt->reason, report.doubt->advice);
+    case Verdict::kInconclusive: {
+      const Doubt why = report.why_inconclusive().value();
+      return fmt::format("Inconclusive: {}\n{}\n", why.reason, why.advice);
+    }
     case Verdict::kDiverged:
       return fmt::format("Diverged: this build is not deterministic. It {}.\n",
                          report.original.stop->how);
@@ -139,7 +151,7 @@ std::string verdict_line(const Report& report) {
     case Verdict::kEquivalent:
       return fmt::format(
           "Equivalent: the same values and messages in {}, but other bytes from step {}.\n",
-          report.steps, *report.first_byte_difference);
+          report.steps, report.covered.by_values.ranges().front().first);
     default:
       break;
   }
@@ -236,8 +248,8 @@ std::optional<Step> Report::first_departure() const {
 }
 
 bool Report::is_void() const {
-  return verdict() == Verdict::kInconclusive && doubt->kind != Doubt::Kind::kUnexplainedBytes &&
-         doubt->kind != Doubt::Kind::kSetting;
+  return verdict() == Verdict::kInconclusive && doubt &&
+         doubt->kind != Doubt::Kind::kUnexplainedBytes && doubt->kind != Doubt::Kind::kSetting;
 }
 
 Verdict Report::verdict() const {
@@ -245,7 +257,15 @@ Verdict Report::verdict() const {
   if (doubt) return Verdict::kInconclusive;
   if (patched && patched->stop) return Verdict::kCrashed;
   if (first_difference) return Verdict::kDiffers;
-  return first_byte_difference ? Verdict::kEquivalent : Verdict::kIdentical;
+  if (uncovered_steps(*this)) return Verdict::kInconclusive;
+  return covered.by_values.empty() ? Verdict::kIdentical : Verdict::kEquivalent;
+}
+
+std::optional<Doubt> Report::why_inconclusive() const {
+  if (doubt || verdict() != Verdict::kInconclusive) return doubt;
+  return Doubt{Doubt::Kind::kUncovered,
+               fmt::format("nothing was compared in {}.", uncovered_steps(*this).value()),
+               "This is a fault of tickrec's. Please report it."};
 }
 
 std::string_view name_of(CheckResult::Outcome outcome) {
@@ -336,9 +356,10 @@ Json to_json(const Report& report) {
   if (report.untried) untried.add(*report.untried);
   if (report.unplayed) untried.add(*report.unplayed);
   json["untried_steps"] = to_json(untried);
-  json["doubt"] = report.doubt ? Json(name_of(report.doubt->kind)) : Json();
-  json["reason"] = report.doubt ? Json(report.doubt->reason) : Json();
-  json["advice"] = report.doubt ? Json(report.doubt->advice) : Json();
+  const std::optional<Doubt> doubt = report.why_inconclusive();
+  json["doubt"] = doubt ? Json(name_of(doubt->kind)) : Json();
+  json["reason"] = doubt ? Json(doubt->reason) : Json();
+  json["advice"] = doubt ? Json(doubt->advice) : Json();
   for (const StateHash hash : report.hashes) json["hashes"].push_back(hex(hash));
   if (report.full_hash) json["full_hash"] = hex(*report.full_hash);
   return json;

@@ -11,6 +11,7 @@
 #include "rerun/checks/check.hpp"
 #include "rerun/process/stop.hpp"
 #include "rerun/replay/stage_times.hpp"
+#include "rerun/trial/coverage.hpp"
 #include "rerun/trial/recorded_files.hpp"
 #include "rerun/trial/verdict.hpp"
 #include "state/compare/comparison.hpp"
@@ -56,6 +57,7 @@ struct Report {
   Step checkpoint_step;
   std::vector<Step> split_steps;  // Where the parts start that other cores played.
 
+  Coverage covered;
   Side original;
   StepSet unverified;                // The live room has no hash of these.
   std::optional<Step> last_matched;  // The last step that had its live hash.
@@ -89,8 +91,10 @@ struct Report {
 
   StageTimes stage_times;
 
-  // Of the comparison.
+  // Of the comparison. It is a pass only if `covered` has every step that the original finished.
   Verdict verdict() const;
+  // Why that is inconclusive, if it is: `doubt`, or else the steps that have no evidence.
+  std::optional<Doubt> why_inconclusive() const;
   // Whether its doubt is about the plays themselves, so that not even a check's result stands.
   bool is_void() const;
   // The first step in which the patched build differed or stopped.
