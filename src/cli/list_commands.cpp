@@ -163,6 +163,7 @@ struct Sessions {
     for (const protocol::SessionSummary& summary : found.sessions()) {
       const format::SessionInfo& session = summary.session();
       const char* ended = summary.recorders().empty() ? "unreachable" : "ended";
+      if (api::has_stopped_with_no_end(summary)) ended = "no end";
       table.add({short_id(session.id()),
                  ago(session.started_unix_ms(), context.host().loop.unix_ms()), session.room(),
                  session.map(), summary.streaming().empty() ? ended : "live",

@@ -8,7 +8,9 @@
 #include "cli/server_library.hpp"
 #include "game/elf/file.hpp"
 #include "game/io/thread_pacer.hpp"
+#include "sdk/room/uplink_keeper.hpp"
 #include "sdk/server/host.hpp"
+#include "sdk/server/supervisor.hpp"
 
 namespace tickrec::cli {
 namespace {
@@ -61,7 +63,7 @@ struct Record {
     return std::filesystem::canonical(path);
   }
 
-  void report(const server::Host& host) const {
+  static void report(const server::Host& host, const std::string& stats) {
     const tickrec_room* const ended = host.room();
     tickrec_room_stats counts{};
     tickrec_room_read_stats(ended, &counts);
@@ -109,6 +111,9 @@ struct Record {
     allow_many_files();
     // A mark that is served has its own build and arguments.
     const std::string game = std::getenv(room::kResumeVariable) != nullptr ? "" : library();
+    // The server may change its folder.
+    const std::string stats_file = stats.empty() ? "" : std::filesystem::absolute(stats).string();
+    room::hand_to_uplinks(server::run_under_supervisor());
     server::Host host({.room = {.game = game.c_str(),
                                 .room_name = room.c_str(),
                                 .map_name = map.c_str(),
@@ -119,7 +124,7 @@ struct Record {
     if (const std::string_view session = tickrec_room_session(host.room()); !session.empty())
       fmt::print(stderr, "tickrec: recording session {}\n", session);
     const int code = host.run();
-    report(host);
+    report(host, stats_file);
     return static_cast<Exit>(code);
   }
 };

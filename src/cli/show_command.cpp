@@ -114,6 +114,12 @@ void print_session(const SessionSummary& summary, int64_t now_unix_ms) {
   fields.add_field("machine", session.machine());
   fields.add_field("started", ago(session.started_unix_ms(), now_unix_ms));
   fields.add_field("taken over from", to_hex(session.parent_session()));
+  if (api::has_stopped_with_no_end(summary)) {
+    const std::optional<uint64_t> last = api::last_stored_step(summary);
+    fields.add_field("no end", fmt::format("it stopped {}: it is paused, or its machine was lost, killed or cut off",
+                                           last ? fmt::format("after step {}", *last)
+                                                : "before a step was stored"));
+  }
   fields.add_field("world", format_size(session.world_bytes()));
   fields.add_field("steps kept", step_list(summary.kept()));
   if (const auto gaps = api::gaps_of(summary); !gaps.empty()) {

@@ -34,6 +34,11 @@ using namespace std::chrono_literals;
 
 constexpr os::Duration kLastUploadsWait = 3s;
 constexpr os::Duration kStopGrace = 5s;
+// How long `tickrec record` stays after its server for what is on the disk too. A pod's disk may go
+// with it, but a server should not wait long for its restart.
+constexpr os::Duration kSupervisorsWait = 10s;
+constexpr os::Duration kSupervisorsWaitWhileSending = 60s;
+constexpr os::Duration kSupervisorCheckInterval = 250ms;
 constexpr os::Duration kUnsentCheckInterval = 10s;
 // Longer than it takes to pack and send a shortcut, and short beside the time between two.
 constexpr os::Duration kTrimInterval = 2s;
@@ -273,6 +278,23 @@ os::Task<> adjust_priority(uplink::SessionPriority& priority, uplink::Uplink& up
   for (;;) priority.set(co_await uplink.is_awaited_at_next_poll());
 }
 
+// An older room passes nothing as that number, so it may be one of this process's own.
+bool has_supervisor() { return fcntl(shared_memory::kSupervisorFd, F_GETFD) == 0; }
+
+// Most uplinks have exited by then, with everything saved.
+os::Task<> release_supervisor(os::Loop& loop, uplink::Uplink& uplink) {
+  co_await uplink.room_ended();
+  const os::Time ended = loop.now();
+  const auto patience = [&] {
+    return uplink.is_sending() ? kSupervisorsWaitWhileSending : kSupervisorsWait;
+  };
+  while (loop.now() < ended + patience() || uplink.has_only_copy())
+    co_await os::sleep(loop, kSupervisorCheckInterval);
+  log::warning(
+      "tickrec record ends before everything was saved; keep this machine's unsent folder");
+  close(shared_memory::kSupervisorFd);
+}
+
 enum class Ending : uint8_t { kSaved, kRefused, kOutOfTime, kStopped };
 
 os::Task<Ending> record(uplink::Uplink& uplink, client_uploads::Listener& listener) {
@@ -303,6 +325,7 @@ os::Task<Ending> serve(os::RealHost& real, shared_memory::SharedFeed& room, upli
   os::Scope tasks(real.loop());
   tasks.spawn(answer_doorbell(real, room, uplink));
   tasks.spawn(adjust_priority(priority, uplink));
+  if (has_supervisor()) tasks.spawn(release_supervisor(real.loop(), uplink));
   os::Group<int, Ending> endings(real.loop());
   endings.add(0, record(uplink, listener));
   endings.add(1, stop_on_signal(real));

@@ -150,7 +150,10 @@ void Reporter::poll() {
 void Reporter::flush() {
   due_ = session_.now() + kInterval;
   const shared_memory::RoomStats stats = session_.room.stats();
-  if (session_.is_copy_of_live_room() || (!has_news_ && stats.steps == report_.steps())) return;
+  if (session_.is_copy_of_live_room()) return;
+  if (!has_news_ && stats.steps == report_.steps() && report_.is_running() != session_.ended)
+    return;
+  report_.set_is_running(!session_.ended);
 
   StepRange steps{session_.first_step() + report_.steps(), session_.first_step() + stats.steps};
   steps.first = std::min(steps.first, steps.last);

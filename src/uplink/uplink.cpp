@@ -177,6 +177,8 @@ class Uplink::Parts {
     const bool is_denied = unsent_.has_copy_of_end() && pool_.denial();
     return is_denied ? pool_.denial()->what() : "";
   }
+  bool has_only_copy() const { return unsent_.has_only_copy(); }
+  bool is_sending() const { return streams_.flowing(); }
   bool has_copy_of_end() const { return unsent_.has_copy_of_end(); }
   bool was_answered() const { return pool_.was_answered() || streams_.was_answered(); }
   ClientSink& clients() { return clients_; }
@@ -275,6 +277,8 @@ os::Task<> Uplink::room_ended() { return parts_->room_ended(); }
 os::Task<bool> Uplink::finished() { return parts_->finished(); }
 os::Task<> Uplink::keep_unsent() { return parts_->keep_unsent(); }
 std::string Uplink::refusal() const { return parts_->refusal(); }
+bool Uplink::has_only_copy() const { return parts_->has_only_copy(); }
+bool Uplink::is_sending() const { return parts_->is_sending(); }
 bool Uplink::has_copy_of_end() const { return parts_->has_copy_of_end(); }
 bool Uplink::was_answered() const { return parts_->was_answered(); }
 ClientSink& Uplink::clients() { return parts_->clients(); }

@@ -38,6 +38,10 @@ class Uplink {
   os::Task<> keep_unsent();
   // Whether that folder has all of the session that is unsent, up to its end.
   bool has_copy_of_end() const;
+  // Whether a mark would be lost with this process.
+  bool has_only_copy() const;
+  // Whether enough recorders are keeping up.
+  bool is_sending() const;
   // Why a mark was refused after its room had gone, or the token of a session that is on the disk.
   // Empty if neither was.
   std::string refusal() const;

@@ -144,6 +144,20 @@ std::vector<format::Steps> gaps_of(const SessionSummary& session) {
   return gaps;
 }
 
+// A room's first report comes after ten seconds, or with its end. Marks alone bring no bytes.
+bool has_stopped_with_no_end(const SessionSummary& session) {
+  if (!session.streaming().empty() || session.recorders().empty()) return false;
+  return session.has_report() ? session.report().is_running() : session.bytes() > 0;
+}
+
+std::optional<uint64_t> last_stored_step(const SessionSummary& session) {
+  std::optional<uint64_t> last;
+  for (const auto* const ranges : {&session.kept(), &session.unreachable()}) {
+    for (const format::Steps& steps : *ranges) last = std::max(last.value_or(0), steps.last());
+  }
+  return last;
+}
+
 Json to_json(const format::Steps& steps) {
   return {{"first", steps.first()}, {"last", steps.last()}};
 }
@@ -257,6 +271,7 @@ Json to_json(const SessionSummary& summary) {
                {"world_bytes", session.world_bytes()},
                {"parent_session", to_hex(session.parent_session())},
                {"live", !summary.streaming().empty()},
+               {"stopped_with_no_end", has_stopped_with_no_end(summary)},
                {"kept", array_of(summary.kept())},
                {"gaps", array_of(gaps_of(summary))},
                {"unreachable", array_of(summary.unreachable())},

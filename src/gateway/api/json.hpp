@@ -40,5 +40,8 @@ std::vector<std::string> tags_of(const protocol::MarkSummary& mark);
 protocol::Stack stack_of(const protocol::MarkSummary& mark);
 // The steps between those that are kept, other than the ones that are only out of reach.
 std::vector<format::Steps> gaps_of(const protocol::SessionSummary& session);
+// Whether nobody streams it, though its end is not stored: its machine was lost or is cut off.
+bool has_stopped_with_no_end(const protocol::SessionSummary& session);
+std::optional<uint64_t> last_stored_step(const protocol::SessionSummary& session);
 
 }  // namespace tickrec::api

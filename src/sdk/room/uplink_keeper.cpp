@@ -22,6 +22,8 @@ constexpr capture::Duration kHelloPatience = 120s;
 constexpr capture::Duration kYoung = 2s;
 constexpr milliseconds kLongestPause = 2s;
 
+int supervisors_pipe = -1;
+
 bool readable_within(int fd, milliseconds timeout) {
   pollfd wanted{.fd = fd, .events = POLLIN};
   return poll(&wanted, 1, static_cast<int>(timeout.count())) > 0;
@@ -50,6 +52,7 @@ UplinkKeeper::UplinkKeeper(std::vector<std::string> command, std::map<int, int> 
       stop_(eventfd(0, EFD_CLOEXEC), "make an eventfd") {
   options_.fds[STDIN_FILENO] = options_.fds[STDOUT_FILENO] = nothing_.get();
   options_.fds[shared_memory::kRecordingFd] = nothing_.get();
+  if (supervisors_pipe >= 0) options_.fds[shared_memory::kSupervisorFd] = supervisors_pipe;
   first_file_ = file_behind(options_.arguments[0]);
   spawn();
   wait_for_hello();
@@ -131,6 +134,8 @@ void UplinkKeeper::keep_to_the_first_program() {
   options_.fds[shared_memory::kProgramFd] = first_program_.get();
   options_.arguments[0] = fmt::format("/proc/self/fd/{}", int{shared_memory::kProgramFd});
 }
+
+void hand_to_uplinks(Fd pipe) { supervisors_pipe = pipe.release(); }
 
 std::string find_tickrec(std::string_view configured) {
   if (!configured.empty()) return std::string(configured);

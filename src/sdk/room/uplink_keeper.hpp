@@ -44,6 +44,9 @@ class UplinkKeeper {
   std::jthread thread_;
 };
 
+// Each uplink that this process starts from now on gets `pipe` as its kSupervisorFd.
+void hand_to_uplinks(Fd pipe);
+
 // `configured` if it is not empty, else TICKREC_PROGRAM, else the tickrec beside this program, else
 // the name to look up on PATH.
 std::string find_tickrec(std::string_view configured);

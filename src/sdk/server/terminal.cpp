@@ -7,6 +7,8 @@
 #include <csignal>
 #include <vector>
 
+#include "sdk/server/supervisor.hpp"
+
 namespace tickrec::server {
 namespace {
 
@@ -30,7 +32,8 @@ constexpr std::array kStopping{SIGINT, SIGQUIT, SIGTERM};
 
 bool means_stop(int signal) { return std::ranges::find(kStopping, signal) != kStopping.end(); }
 
-void note_signal(int signal) {
+void note_signal(int signal, siginfo_t* details, void* /*context*/) {
+  if (is_echo(*details)) return;
   if (++untaken.at(signal) <= kMostUntaken || !means_stop(signal)) return;
   std::signal(signal, SIG_DFL);
   std::raise(signal);
@@ -51,8 +54,8 @@ Terminal::Terminal() {
     struct sigaction action{};
     sigaction(signal, nullptr, &action);
     if (signal == SIGHUP && action.sa_handler == SIG_IGN) continue;  // As under nohup.
-    action.sa_handler = note_signal;
-    action.sa_flags = SA_ONSTACK | SA_RESTART;
+    action.sa_sigaction = note_signal;
+    action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_RESTART;
     sigaction(signal, &action, nullptr);
   }
 }

@@ -15,11 +15,12 @@ namespace tickrec::shared_memory {
 enum Inherited : int {
   kSharedFd = 3,  // A memory file that holds a Shared.
   kSpoolFd,
-  kDoorbellFd,   // A socket. A byte either way means "look", and its end means the room is gone.
-  kGameFd,       // The library that the room loaded. Its path may lead to another by now.
-  kSettingsFd,   // A memory file, in which the first uplink leaves its settings for later ones.
-  kRecordingFd,  // The file that the first uplink made in the room's folder. /dev/null until then.
-  kProgramFd,    // The first uplink's program, if it has to be started in place of a newer one.
+  kDoorbellFd,    // A socket. A byte either way means "look", and its end means the room is gone.
+  kGameFd,        // The library that the room loaded. Its path may lead to another by now.
+  kSettingsFd,    // A memory file, in which the first uplink leaves its settings for later ones.
+  kRecordingFd,   // The file that the first uplink made in the room's folder. /dev/null until then.
+  kProgramFd,     // The first uplink's program, if it has to be started in place of a newer one.
+  kSupervisorFd,  // A pipe, or nothing. `tickrec record` does not exit until it is closed.
 };
 
 // What a room's process said before it ended without closing the room.

@@ -241,3 +241,12 @@ def test_a_patch_that_changes_its_log_can_still_read_a_linked_map(servers):
     file = servers.record(original, servers.folder / "map").file
     report = servers.json("prove", file, "--from", 0, "--build", fix, "--check", check)
     assert report["verdict"] == "proved"
+
+
+def test_its_figures_go_where_they_were_asked_for_though_it_changes_its_folder(servers):
+    program = servers.build_text("mover.c", """
+        #include <sys/stat.h>
+        #include <unistd.h>
+        int main(void) { return mkdir("game", 0777) || chdir("game"); }""")
+    done = servers.record(program, flags=["--stats", "stats.json"])
+    assert (done.file.parent.parent / "stats.json").exists()

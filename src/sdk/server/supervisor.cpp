@@ -1,0 +1,125 @@
+#include "sdk/server/supervisor.hpp"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <atomic>
+#include <chrono>
+#include <optional>
+
+#include "game/loader/debugger.hpp"
+
+namespace tickrec::server {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+// For a request to stop that comes after the server's end. An uplink's copy to disk takes less.
+constexpr auto kStopGrace = 5s;
+// Two copies of one signal are further apart only if the supervisor was frozen.
+constexpr auto kLongestEcho = 5s;
+
+pid_t supervisor = 0;
+
+// The terminal stops and continues both processes by itself.
+sigset_t signals_to_take() {
+  sigset_t signals;
+  sigfillset(&signals);
+  for (const int signal : {SIGTSTP, SIGTTIN, SIGTTOU, SIGCONT}) sigdelset(&signals, signal);
+  return signals;
+}
+
+// A container's first process is also left all orphans.
+void reap(pid_t server, std::optional<int>& servers_status) {
+  int status = 0;
+  for (pid_t ended = 0; (ended = waitpid(-1, &status, WNOHANG)) > 0;) {
+    if (ended == server) servers_status = status;
+  }
+}
+
+[[noreturn]] void end_as(int status) {
+  if (WIFEXITED(status)) _exit(WEXITSTATUS(status));
+  const int signal = WTERMSIG(status);
+  prctl(PR_SET_DUMPABLE, 0);  // Its core would replace the server's.
+  std::signal(signal, SIG_DFL);
+  sigset_t only{};
+  sigaddset(&only, signal);
+  sigprocmask(SIG_UNBLOCK, &only, nullptr);
+  raise(signal);
+  _exit(128 + signal);  // A first process cannot kill itself.
+}
+
+[[noreturn]] void supervise(pid_t server, const Fd& signals, const Fd& held) {
+  std::optional<int> status;
+  std::optional<Clock::time_point> deadline;
+  std::array<pollfd, 2> watched{{{signals.get(), POLLIN}, {held.get(), POLLIN}}};
+  while (!status || (watched[1].fd >= 0 && (!deadline || Clock::now() < *deadline))) {
+    const auto left = deadline ? std::max(*deadline - Clock::now(), {}) : -1ms;
+    const auto left_ms =
+        static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(left).count());
+    if (poll(watched.data(), watched.size(), left_ms) <= 0) continue;
+    if (watched[1].revents != 0) watched[1].fd = -1;
+    signalfd_siginfo signal{};
+    if (read(signals.get(), &signal, sizeof signal) != sizeof signal) continue;
+    const auto number = static_cast<int>(signal.ssi_signo);
+    if (number == SIGCHLD) {
+      reap(server, status);
+    } else if (!status) {
+      sigqueue(server, number, {.sival_int = static_cast<int>(signal.ssi_pid)});
+    } else if (!deadline && (number == SIGINT || number == SIGTERM || number == SIGQUIT)) {
+      deadline = Clock::now() + kStopGrace;
+    }
+  }
+  end_as(*status);
+}
+
+}  // namespace
+
+Fd run_under_supervisor() {
+  if (game::has_debugger()) return {};
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) fail_errno("make a pipe");
+  const Fd watched(ends[0]);
+  Fd held(ends[1]);
+
+  const sigset_t taken = signals_to_take();
+  const Fd signals(signalfd(-1, &taken, SFD_CLOEXEC | SFD_NONBLOCK), "watch for signals");
+  std::signal(SIGCHLD, SIG_DFL);  // If that were ignored, nothing would say how the server ended.
+  sigset_t before;
+  sigprocmask(SIG_BLOCK, &taken, &before);
+  supervisor = getpid();
+  const pid_t child = fork();
+  if (child > 0) {
+    held = Fd();
+    supervise(child, signals, watched);
+  }
+  sigprocmask(SIG_SETMASK, &before, nullptr);
+  if (child < 0) fail_errno("start the server's process");
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != supervisor) raise(SIGKILL);
+  return held;
+}
+
+bool is_echo(const siginfo_t& signal) {
+  struct Unpaired {
+    std::atomic<pid_t> sender;
+    std::atomic<int> count;  // Negative for those that were passed on.
+    std::atomic<Clock::time_point> latest;
+  };
+  static std::array<Unpaired, NSIG> all;
+
+  const bool was_passed_on = signal.si_code == SI_QUEUE && signal.si_pid == supervisor;
+  const pid_t sender = was_passed_on ? signal.si_value.sival_int : signal.si_pid;
+  Unpaired& unpaired = all.at(signal.si_signo);
+  const Clock::time_point now = Clock::now();
+  const bool is_recent = now - unpaired.latest.exchange(now) < kLongestEcho;
+  if (unpaired.sender.exchange(sender) != sender || !is_recent) unpaired.count = 0;
+  return was_passed_on ? unpaired.count-- > 0 : unpaired.count++ < 0;
+}
+
+}  // namespace tickrec::server

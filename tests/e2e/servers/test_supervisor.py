@@ -1,0 +1,115 @@
+"""`tickrec record` outlives its server, since its own end may be its container's."""
+import os
+import re
+import signal
+
+import pytest
+
+from harness import BIN, run, wait_until
+from processes import children_of
+
+CONTAINER = ["--user", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc"]
+
+# It says which signal it has taken. SIGUSR1 crashes it.
+SERVER = """
+#include <signal.h>
+#include <stdio.h>
+#include <unistd.h>
+int frames;
+static void take(int number) {
+  if (number == SIGUSR1) *(volatile int*)0 = 1;
+  printf("took %d\\n", number), fflush(stdout);
+}
+int main(void) {
+  signal(SIGUSR1, take), signal(SIGUSR2, take), signal(SIGWINCH, take);
+  for (;; usleep(33333)) {
+    if (++frames == 20) puts("playing"), fflush(stdout);
+  }
+}"""
+
+
+def start(servers, cluster, *before, program="/usr/bin/unshare"):
+    if run("unshare", *CONTAINER, "true", env=None, code=None).returncode != 0:
+        pytest.skip("this user may not make namespaces")
+    pod = cluster.spawn(program, *before, BIN / "tickrec", "record", "--",
+                        servers.build_text("server.c", SERVER))
+    wait_until(lambda: "playing" in pod.output.read_text(), "the server plays")
+    [pod.session] = re.findall(r"recording session (\w+)", pod.log.read_text())
+    return pod
+
+
+def descendant(pid, depth):
+    return descendant(*children_of(pid), depth - 1) if depth else pid
+
+
+def marks_of(cluster, session):
+    return cluster.json("marks", "--session", session)["marks"]
+
+
+@pytest.mark.parametrize("first", [[], ["sh", "-c", '"$@"; exit $?', "-"]], ids=["itself", "shell"])
+def test_a_crash_in_a_container_is_saved_before_that_ends(servers, shared_cluster, first):
+    cluster = shared_cluster
+    pod = start(servers, cluster, *CONTAINER, *first)
+    os.kill(descendant(pod.process.pid, 2 if first else 1), signal.SIGUSR1)
+    assert pod.wait() == 128 + signal.SIGSEGV
+    [crash] = wait_until(lambda: marks_of(cluster, pod.session), "the mark is listed")
+    assert "signal 11" in cluster.tickrec("rerun", crash["id"]).stdout
+    wait_until(lambda: not cluster.json("show", pod.session)["live"], "the session is over")
+    assert not cluster.json("show", pod.session)["stopped_with_no_end"]
+
+
+def test_with_no_cluster_it_ends_once_the_crash_is_on_the_disk(servers, make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    pod = start(servers, cluster, *CONTAINER)
+    for recorder in cluster.recorders:
+        recorder.stop()
+    os.kill(descendant(pod.process.pid, 1), signal.SIGUSR1)
+    assert pod.wait() == 128 + signal.SIGSEGV
+    assert "what is unsent is on the disk too" in pod.log.read_text()
+    for recorder in cluster.recorders:
+        recorder.start()
+    cluster.wait_ready()
+    run(BIN / "tickrec", "uplink", "--send-unsent", env=pod.env)
+    [crash] = wait_until(lambda: marks_of(cluster, pod.session), "the mark is listed")
+    assert crash["origin"] == "crash"
+
+
+def test_a_container_that_is_killed_has_no_end_and_gets_no_mark(servers, make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    pod = start(servers, cluster, *CONTAINER)
+    wait_until(lambda: cluster.json("show", pod.session, code=None).get("kept"), "steps are stored")
+    os.kill(descendant(pod.process.pid, 1), signal.SIGKILL)
+    wait_until(lambda: cluster.json("show", pod.session)["stopped_with_no_end"], "it is missed")
+    last = cluster.json("show", pod.session)["kept"][-1]["last"]
+    assert f"it stopped after step {last}" in cluster.tickrec("show", pod.session).stdout
+    assert "no end" in cluster.tickrec("sessions").stdout
+    assert marks_of(cluster, pod.session) == []
+    run(BIN / "tickrec", "uplink", "--send-unsent", env=pod.env)
+    wait_until(lambda: not cluster.json("show", pod.session)["stopped_with_no_end"],
+               "its end has come after all")
+
+
+def test_a_signal_for_the_whole_group_is_taken_once(servers):
+    """The supervisor is held up, so that its copy comes in a later step."""
+    server = servers.start_recording(servers.build_text("server.c", SERVER))
+
+    def taken():
+        return re.findall(r"took (\d+)", server.output.read_text())
+
+    wait_until(lambda: "playing" in server.output.read_text(), "the server plays")
+    server.signal(signal.SIGSTOP)
+    for pid in (server.process.pid, *server.children()):
+        os.kill(pid, signal.SIGUSR2)
+    wait_until(taken, "it takes the first")
+    server.signal(signal.SIGCONT)
+    server.signal(signal.SIGWINCH)  # Its number is higher, so it is passed on later.
+    wait_until(lambda: str(int(signal.SIGWINCH)) in taken(), "it takes the last")
+    assert taken() == [str(int(signal.SIGUSR2)), str(int(signal.SIGWINCH))]
+
+
+def test_the_server_does_not_outlive_a_killed_supervisor(servers):
+    server = servers.start_recording(servers.build_text("server.c", SERVER))
+    wait_until(lambda: "playing" in server.output.read_text(), "the server plays")
+    assert len(server.children()) == 1
+    server.signal(signal.SIGKILL)
+    server.wait_with_descendants()
