@@ -357,3 +357,31 @@ def test_a_librarys_destructor_may_use_a_module(servers):
                 printf("%d\\n", dlsym(game, "stop") != 0);
               }""")
     servers.expect_as_plain(servers.folder / "server", flags=[f"--module={servers.folder}/game.so"])
+
+
+@pytest.mark.parametrize("level", ["-O0", "-O2"])
+def test_two_files_of_a_library_may_use_one_template(servers, level):
+    def uses_vector(name, more=0):
+        return f"""#include <vector>
+            int {name}(int size) try {{
+              std::vector<int> all;
+              while (size--) all.push_back(size);
+              return all.at(2) + {more};
+            }} catch (...) {{ return -1; }}"""
+
+    def build(more):
+        shell(servers, f"""$CXX {level} -c one.c two.c main.c; CXX=${{CXX% -x*}}
+            $CXX -shared one.o two.o -o librules.so; $CXX main.o -L. -lrules $HERE -o server""",
+              one=uses_vector("one"), two=uses_vector("two", more), main="""#include <stdio.h>
+            #include <unistd.h>
+            int one(int), two(int), total;
+            int main() {
+              for (int size = 0; size < 12; ++size, usleep(34000)) total += one(size) + two(size);
+              printf("%d\\n", total);
+            }""")
+
+    build(0)
+    recorded = servers.expect_as_plain(servers.folder / "server")
+    build(1)
+    said = servers.tickrec("rerun", recorded.file, "--build", "server", code=DIFFERS).stdout
+    assert "total: original" in said and "Tried by a graft" in said
