@@ -1,5 +1,5 @@
 # A take-over from a step with no open UDP socket sends to the recorded clients
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** a model tester.
 
@@ -7,6 +7,6 @@ Kind: promise. State: open.
 
 **Cause.** The clients of a closed socket are in `forgotten_clients`. They become former clients, to which [no socket sends](take-over-sends-to-old-clients.md), only in an open `DatagramSocket`'s `meet_new_host`.
 
-**Fix.** None was tried. It was found too late for a change to be tested.
+**Fix.** The server notes them once for each new host, whether or not a socket is open.
 
-**Test.** `tests/e2e/servers/test_sockets.py::test_a_take_over_while_the_port_is_closed_sends_to_no_old_client` is expected to fail.
+**Test.** `tests/e2e/servers/test_sockets.py::test_a_take_over_while_the_port_is_closed_sends_to_no_old_client`, which was an expected failure.

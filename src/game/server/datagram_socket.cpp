@@ -148,7 +148,6 @@ class DatagramSocket final : public Socket {
     for (const auto& [address, client] : std::map(clients_)) {
       services->contains(address) ? forget(client) : void(former_clients->insert(address));
     }
-    former_clients->insert(forgotten_clients->begin(), forgotten_clients->end());
     if (!is_port()) {
       set_up_.local = {};
     } else if (remote_.size > 0) {
@@ -171,6 +170,10 @@ class DatagramSocket final : public Socket {
 };
 
 }  // namespace
+
+void shun_forgotten_clients() {
+  former_clients->insert(forgotten_clients->begin(), forgotten_clients->end());
+}
 
 std::shared_ptr<Socket> make_datagram_socket(int family) {
   return std::make_shared<DatagramSocket>(family);

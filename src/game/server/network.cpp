@@ -40,7 +40,7 @@ void end_network_step() {
 void take_network_event(wire::Event event, uint32_t client, std::string_view data) {
   if (event == wire::Event::kNewHost) {
     for (const auto& [id, socket] : Socket::all()) socket->take_event(event, id, {});
-    return;
+    return shun_forgotten_clients();
   }
   const auto route = sockets_by_client->find(client);
   Socket* const known = Socket::with_id(route != sockets_by_client->end() ? route->second : client);

@@ -58,6 +58,8 @@ class Socket : public Description {
 };
 
 std::shared_ptr<Socket> make_datagram_socket(int family);
+// For a new host, whether or not a socket is open: nothing is sent to those of closed sockets.
+void shun_forgotten_clients();
 std::shared_ptr<Socket> make_stream_socket(int family);
 
 // The address, with nothing in it that does not tell two apart. Gives a negative errno if a socket

@@ -162,7 +162,6 @@ def bound_socket():
 FRAMES = 'for (int frame = 0;; printf("frame %d\\n", ++frame), tickrec_end_step())'
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_a_take_over_while_the_port_is_closed_sends_to_no_old_client(servers):
     live = servers.start_recording(build(servers, """
         int main() {
