@@ -68,7 +68,7 @@ def test_threads_keep_their_numbers_while_they_spin(servers, value, options):
 
 
 @NEEDS_AVX512
-@pytest.mark.parametrize("compiler", ["g++", pytest.param("clang++-19", marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("compiler", ["g++", "clang++-19"])
 def test_and_more_of_them_than_avx2_has_registers_for(servers, compiler):
     numbers = range(24)
     servers.expect_as_plain(servers.build_text("server.cpp", HEAD + f"""
