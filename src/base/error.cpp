@@ -1,9 +1,10 @@
 #include "base/error.hpp"
 
 #include <cerrno>
-#include <cstdio>
 #include <cstdlib>
 #include <system_error>
+
+#include "base/log_output.hpp"
 
 namespace tickrec {
 
@@ -17,7 +18,8 @@ void fail_errno(std::string_view doing) {
 }
 
 void assertion_failed(const char* condition, const char* file, int line) {
-  fmt::print(stderr, "{}:{}: assertion failed: {}\n", file, line, condition);
+  log::write_to_stderr(fmt::format("{}:{}: assertion failed: {}\n", file, line, condition));
+  log::finish_writing();
   std::abort();
 }
 

@@ -7,19 +7,11 @@
 #include <iomanip>
 #include <sstream>
 
+#include "base/log_output.hpp"
 #include "base/text.hpp"
 
 namespace tickrec::log {
 namespace {
-
-void write_to_stderr(std::string_view line) {
-  const auto now = std::chrono::system_clock::now();
-  const auto ms = now.time_since_epoch() / std::chrono::milliseconds(1) % 1000;
-  const std::tm utc = fmt::gmtime(std::chrono::system_clock::to_time_t(now));
-  // Not fmt::print, which throws: a full disk must not stop the process that logs to it.
-  std::fputs(fmt::format("time={:%FT%T}.{:03}Z {}\n", utc, ms, line).c_str(), stderr);
-  std::fflush(stderr);  // Windows buffers it, unless it is a console.
-}
 
 std::string text_of(fmt::format_args::format_arg field) { return fmt::vformat("{}", {&field, 1}); }
 
@@ -30,9 +22,27 @@ std::string as_value(std::string_view value) {
 }
 
 Level lowest_level = Level::kInfo;
-std::function<void(std::string_view)> current_sink = write_to_stderr;
+std::function<void(std::string_view)> current_sink = [](std::string_view line) {
+  write_to_stderr(timed_line(line));
+};
 
 }  // namespace
+
+std::string timed_line(std::string_view fields) {
+  const auto now = std::chrono::system_clock::now();
+  const auto ms = now.time_since_epoch() / std::chrono::milliseconds(1) % 1000;
+  const std::tm utc = fmt::gmtime(std::chrono::system_clock::to_time_t(now));
+  return fmt::format("time={:%FT%T}.{:03}Z {}\n", utc, ms, fields);
+}
+
+#ifdef _WIN32  // It has only the client's library, which logs on a thread of its own.
+void write_to_stderr(std::string text) {
+  std::fputs(text.c_str(), stderr);
+  std::fflush(stderr);
+}
+
+void finish_writing() {}
+#endif
 
 void set_level(Level level) { lowest_level = level; }
 void set_sink(std::function<void(std::string_view)> sink) { current_sink = std::move(sink); }

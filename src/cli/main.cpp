@@ -6,6 +6,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "base/log_output.hpp"
 #include "base/process.hpp"
 #include "base/text.hpp"
 #include "cli/command.hpp"
@@ -48,6 +49,9 @@ std::string general_footer() {
          "\n\nExample:\n  tickrec up --detach && tickrec marks";
 }
 
+// A service that has failed must end, though nobody reads its log.
+bool is_service = false;
+
 Exit report(Cause cause, std::string_view text, bool json) {
   Context::progress("");
   const bool refused = cause == Cause::kRefused;
@@ -58,7 +62,8 @@ Exit report(Cause cause, std::string_view text, bool json) {
   std::string line;
   for (auto prefix = refused ? "tickrec: refused: " : "tickrec: "; getline(lines, line);
        prefix = "") {
-    std::fprintf(stderr, "%s%s\n", prefix, printable(line).c_str());
+    const std::string said = prefix + printable(line) + "\n";
+    is_service ? log::write_to_stderr(said) : void(std::fputs(said.c_str(), stderr));
   }
   return refused ? Exit::kRefused : Exit::kCouldNotRun;
 }
@@ -187,6 +192,7 @@ class Program {
   // Declaring them all takes milliseconds, which a re-run would pay for each process it starts.
   void add_commands(const std::string& first_word) {
     const auto named = std::ranges::find(commands(), first_word, &Command::name);
+    is_service = named != commands().end() && named->runs_servers;
     if (named != commands().end()) return add_command(*named);
     std::ranges::sort(commands(), {}, [](const Command& c) { return std::tie(c.topic, c.name); });
     for (const Command& command : commands()) add_command(command);

@@ -1,5 +1,7 @@
 #include "uplink/self_restart.hpp"
 
+#include <poll.h>
+
 #include <cstring>
 #include <tuple>
 
@@ -59,7 +61,8 @@ void restart_on_crash() {
 void restart_if_room_is_gone() {
   if (arguments.empty() || !shared_memory::has_hung_up(shared_memory::kDoorbellFd)) return;
   constexpr std::string_view kNews = "tickrec: the uplink failed after its room; starting again\n";
-  std::ignore = write(STDERR_FILENO, kNews.data(), kNews.size());
+  if (pollfd room{STDERR_FILENO, POLLOUT}; poll(&room, 1, 0) == 1)
+    std::ignore = write(STDERR_FILENO, kNews.data(), kNews.size());
   execve("/proc/self/exe", arguments.get(), environment.get());
 }
 
