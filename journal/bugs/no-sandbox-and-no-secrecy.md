@@ -7,6 +7,6 @@ Kind: security. State: open.
 
 **Cause.** Each was chosen. The doctor, `--serve` and `--take-over` run a live room. A re-run needs what the room read. A random canary would get into the world and change its hash.
 
-**Fix.** None was tried in this round. A canary could be drawn for each session and recorded.
+**Fix.** [A server now has a canary of its own](one-canary-for-all-servers.md). Nothing else was tried.
 
 **Test.** Expected to fail, in `tests/e2e/replay/test_open_reruns.py`: `test_the_doctor_keeps_a_game_from_writing_files`, `test_a_recording_does_not_show_a_secret_to_whoever_has_the_file`, `test_two_rooms_have_two_stack_canaries`. Expected to fail, in `tests/e2e/cluster/test_open_promises.py`: `test_a_released_marks_steps_do_not_open_by_their_session`.

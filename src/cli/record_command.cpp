@@ -2,12 +2,14 @@
 #include <nlohmann/json.hpp>
 
 #include "base/files.hpp"
+#include "base/log_output.hpp"
 #include "base/process.hpp"
 #include "base/text.hpp"
 #include "cli/command.hpp"
 #include "cli/server_library.hpp"
 #include "game/elf/file.hpp"
 #include "game/io/thread_pacer.hpp"
+#include "game/server/canary.hpp"
 #include "sdk/room/uplink_keeper.hpp"
 #include "sdk/server/host.hpp"
 #include "sdk/server/supervisor.hpp"
@@ -42,25 +44,35 @@ struct Record {
     arguments.optional("SERVER", server, "After --, the server and its arguments");
   }
 
-  static bool is_servers_library(const std::string& path) {
+  struct Library {
+    std::string path;
+    uint64_t seed = 0;
+  };
+
+  static std::optional<Library> as_servers_library(const std::string& path) {
     try {
-      return elf::File(read_file(path)).symbol_named(server_wire::kServerSymbol) != nullptr;
+      const elf::File file(read_file(path));
+      if (file.symbol_named(server_wire::kServerSymbol) == nullptr) return std::nullopt;
+      Library library{std::filesystem::canonical(path)};
+      // An older build has no use for one, but a patch with this runtime would.
+      if (file.symbol_named(ingame::kCanarySymbol) != nullptr)
+        library.seed =
+            ByteReader(shared_memory::random_bytes(sizeof library.seed)).fixed<uint64_t>();
+      return library;
     } catch (const Error& error) {
       if (error.cause() != Cause::kInvalid) throw;
-      return false;
+      return std::nullopt;
     }
   }
 
-  std::string library() const {
+  Library library() const {
     if (server.empty()) fail(Cause::kInvalid, "name the server: tickrec record -- build/server");
-    const std::string path = library_of(server[0], modules);
-    if (!is_servers_library(path)) {
-      fail(Cause::kInvalid,
-           "{} was not built for recording. Build it with CC=\"tickrec-cc --server "
-           "gcc\" and CXX=\"tickrec-cc --server g++\"",
-           printable(server[0]));
-    }
-    return std::filesystem::canonical(path);
+    if (std::optional<Library> found = as_servers_library(library_of(server[0], modules)))
+      return *found;
+    fail(Cause::kInvalid,
+         "{} was not built for recording. Build it with CC=\"tickrec-cc --server "
+         "gcc\" and CXX=\"tickrec-cc --server g++\"",
+         printable(server[0]));
   }
 
   static void report(const server::Host& host, const std::string& stats) {
@@ -91,12 +103,12 @@ struct Record {
     const auto ms = [](const server::Durations& times, int percent) {
       return static_cast<double>(times.percentile_us(percent)) / 1000;
     };
-    fmt::print(stderr,
-               "tickrec: its steps used {}% of one core, and {} were late. At the median and the "
-               "99th percentile, a step took {:.1f} and {:.1f} ms, and a packet waited {:.1f} and "
-               "{:.1f} ms for its step.\n",
-               percent_of_core(costs.step_work.total()), costs.late_steps, ms(costs.step_work, 50),
-               ms(costs.step_work, 99), ms(costs.input_wait, 50), ms(costs.input_wait, 99));
+    log::write_to_stderr(fmt::format(
+        "tickrec: its steps used {}% of one core, and {} were late. At the median and the "
+        "99th percentile, a step took {:.1f} and {:.1f} ms, and a packet waited {:.1f} and "
+        "{:.1f} ms for its step.\n",
+        percent_of_core(costs.step_work.total()), costs.late_steps, ms(costs.step_work, 50),
+        ms(costs.step_work, 99), ms(costs.input_wait, 50), ms(costs.input_wait, 99)));
     if (!stats.empty()) write_file(stats, to_line(all) + "\n");
   }
 
@@ -110,11 +122,12 @@ struct Record {
     }
     allow_many_files();
     // A mark that is served has its own build and arguments.
-    const std::string game = std::getenv(room::kResumeVariable) != nullptr ? "" : library();
+    const auto [game, seed] = std::getenv(room::kResumeVariable) != nullptr ? Library() : library();
     // The server may change its folder.
     const std::string stats_file = stats.empty() ? "" : std::filesystem::absolute(stats).string();
     room::hand_to_uplinks(server::run_under_supervisor());
     server::Host host({.room = {.game = game.c_str(),
+                                .seed = seed,
                                 .room_name = room.c_str(),
                                 .map_name = map.c_str(),
                                 .recording = off ? TICKREC_OFF : TICKREC_RECORD,
@@ -122,7 +135,7 @@ struct Record {
                        .config = {static_cast<uint32_t>(rate), program_of(game), server},
                        .watched_client = static_cast<uint32_t>(watch)});
     if (const std::string_view session = tickrec_room_session(host.room()); !session.empty())
-      fmt::print(stderr, "tickrec: recording session {}\n", session);
+      log::write_to_stderr(fmt::format("tickrec: recording session {}\n", session));
     const int code = host.run();
     report(host, stats_file);
     return static_cast<Exit>(code);

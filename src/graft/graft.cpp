@@ -3,6 +3,8 @@
 #include <future>
 #include <set>
 
+#include "game/runtime/thread_table.hpp"
+#include "game/server/canary.hpp"
 #include "graft/addresses.hpp"
 #include "graft/globals.hpp"
 #include "graft/initialisers.hpp"
@@ -80,6 +82,13 @@ Graft::Parts::Parts(const types::Program& recorded_program, const types::Program
     findings.obstacles.push_back(
         {Reason::kBuild, "", "the patch has no table of its pieces",
          "Link it with this version of tickrec's SDK, which says why if it cannot make one."});
+    return;
+  }
+  if (recorded_program.file().symbol_named(ingame::kThreadsSymbol) != nullptr &&
+      recorded_program.file().symbol_named(ingame::kCanarySymbol) != nullptr &&
+      patched.file().symbol_named(ingame::kCanarySymbol) == nullptr) {
+    findings.obstacles.push_back({Reason::kBuild, "", "the patch has another stack canary",
+                                  "Link it with this version of tickrec's SDK."});
     return;
   }
   if (recorded_program.definition().owns_its_memory != patched.definition().owns_its_memory) {

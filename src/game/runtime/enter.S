@@ -122,6 +122,15 @@ default_mxcsr:
 default_x87_control:
   .word 0x037f
 
+  .data
+  .balign 8
+  .globl tickrec_servers_canary
+  .hidden tickrec_servers_canary
+  .type tickrec_servers_canary, @object
+tickrec_servers_canary:  // A server's runtime replaces it with its session's.
+  .quad GAME_CANARY
+  .size tickrec_servers_canary, 8
+
 // The linker gives the globals their fixed address only if there is at least one.
   .section .gnu.linkonce.d.tickrec, "awR", @progbits
   .quad 0
@@ -136,7 +145,7 @@ default_x87_control:
   push %\saved
   .endr
   pushq CANARY
-  movabs $GAME_CANARY, %rax
+  mov tickrec_servers_canary(%rip), %rax
   mov %rax, CANARY
   mov %rsp, -8(%r9)
   lea -16(%r9), %rsp

@@ -107,6 +107,7 @@ struct WorldHeader {
   char set_variables[2048];
   // What __builtin_cpu_supports() goes by. Zeros if the game does not use it.
   uint32_t processor_model[16];
+  uint64_t stack_canary;  // A server's. With 0 it has the one that libraries have.
 
   uint64_t world_bytes() const { return heap_end - kWorldAddress; }
   bool has_unused_reserve() const { return reserve_end != 0 && reserve_is_used == 0; }

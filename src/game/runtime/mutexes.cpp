@@ -85,7 +85,7 @@ extern "C" int __wrap_pthread_cond_destroy(pthread_cond_t* event) {
   if (!is_in_world(event) || !is_in_call()) return __real_pthread_cond_destroy(event);
   take_turn();
   const int error = __real_pthread_cond_destroy(event);
-  if (error == 0) *reinterpret_cast<Condition*>(event) = {.flags = Condition::kIsDestroyed};
+  if (error == 0) *reinterpret_cast<Condition*>(event) = {{}, Condition::kIsDestroyed, {}};
   return error;
 }
 

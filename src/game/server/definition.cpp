@@ -12,6 +12,7 @@
 
 extern "C" {
 extern const char tickrec_server_name[];  // From tickrec-link.
+extern uint64_t tickrec_servers_canary;   // In enter.S.
 int tickrec_servers_main(int count, char** arguments, char** variables) asm("main");
 
 // Variables are recorded one by one, as getenv() is asked for them, so this list is empty.
@@ -55,10 +56,23 @@ void run_program() {
                                  program_arguments->data(), __wrap_environ));
 }
 
-void* create(uint64_t /*seed*/, const char* config, size_t config_size) {
+// Its threads' stacks hold the canary from step to step, so it is the session's, and in the world.
+// The frames that are open here were made with the usual one.
+[[gnu::noinline, gnu::no_stack_protector]] void run_threads_with_own_canary() {
+  uint64_t usual = 0;
+  asm volatile("mov %%fs:0x28, %0" : "=r"(usual));
+  const uint64_t own = world_header().stack_canary;
+  tickrec_servers_canary = own != 0 ? own : usual;
+  asm volatile("mov %0, %%fs:0x28" : : "r"(tickrec_servers_canary) : "memory");
+  run_threads();
+  asm volatile("mov %0, %%fs:0x28" : : "r"(usual) : "memory");
+}
+
+void* create(uint64_t seed, const char* config, size_t config_size) {
+  world_header().stack_canary = seed << 8;  // As in glibc's, a zero stops string copies.
   take_config(wire::Config::unpack({config, config_size}));
   start_main_thread(run_program);
-  run_threads();
+  run_threads_with_own_canary();
   end_network_step();
   return &server_root;
 }
@@ -85,7 +99,7 @@ void step(void* /*state*/, uint64_t /*number*/, const tickrec_action* actions, s
   wake_all(&outside_events);
   offer_pending_signals();
   std::for_each_n(actions, count, take_action);
-  run_threads();
+  run_threads_with_own_canary();
   end_network_step();
   keep_untaken_inputs();
 }

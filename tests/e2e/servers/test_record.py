@@ -250,3 +250,38 @@ def test_its_figures_go_where_they_were_asked_for_though_it_changes_its_folder(s
         int main(void) { return mkdir("game", 0777) || chdir("game"); }""")
     done = servers.record(program, flags=["--stats", "stats.json"])
     assert (done.file.parent.parent / "stats.json").exists()
+
+
+GUARDED = """
+#include <pthread.h>
+#include <stdio.h>
+#include <tickrec/background.h>
+#include <unistd.h>
+unsigned long canary, in_job;
+int frames;
+__attribute__((noipa)) void frame(void) { ++frames; }
+static void read_canary(const void* input, size_t size, void* result, size_t result_size) {
+  asm volatile("mov %%fs:0x28, %0" : "=r"(*(unsigned long*)result));
+}
+static void* play(void* unused) {
+  for (int step = 0; step < 12; ++step) frame(), usleep(34000);
+  return 0;
+}
+int main(void) {
+  pthread_t thread;
+  pthread_create(&thread, 0, play, 0), pthread_join(thread, 0);
+  read_canary(0, 0, &canary, 8), tickrec_run_outside(read_canary, &frames, 4, &in_job, 8);
+  printf("%lx %lx\\n", canary, in_job);
+}"""
+
+
+def test_each_session_has_a_stack_canary_of_its_own(servers):
+    program = servers.build_text("guarded.c", GUARDED, "-fstack-protector-all")
+    first, second = servers.record(program), servers.record(program)
+    assert len(set(first.stdout.split())) == 1 and first.stdout != second.stdout
+    servers.expect_exact(first.file)
+    patch = servers.build_text("patch/guarded.c", GUARDED.replace("++frames", "++frames, --in_job, "
+                               "in_job = 0"), "-fstack-protector-all")
+    for start in (0, 5):
+        report = servers.json("rerun", first.file, "--build", patch, "--from", start)
+        assert report["verdict"] in ("identical", "equivalent")
