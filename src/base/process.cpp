@@ -10,11 +10,30 @@
 #include <algorithm>
 #include <csignal>
 #include <cstring>
+#include <mutex>
+#include <set>
+#include <thread>
 
+#include "base/orphans.hpp"
+#include "base/process_time.hpp"
 #include "base/text.hpp"
 
 namespace tickrec {
 namespace {
+
+// Those that a Process has yet to reap, in a process that reaps orphans.
+struct OwnChildren {
+  std::mutex mutex;
+  std::set<pid_t> pids;
+};
+OwnChildren* own_children = nullptr;
+
+void reap_orphans() {
+  const std::lock_guard lock(own_children->mutex);
+  for (const pid_t child : children_of(getpid())) {
+    if (!own_children->pids.contains(child)) ::waitpid(child, nullptr, WNOHANG);
+  }
+}
 
 std::vector<std::string> environment_of(const ProcessOptions& options) {
   std::vector<std::string> entries;
@@ -77,7 +96,21 @@ pid_t spawn(const ProcessOptions& options) {
   return pid;
 }
 
+pid_t spawn_own(const ProcessOptions& options) {
+  if (own_children == nullptr) return spawn(options);
+  const std::lock_guard lock(own_children->mutex);
+  return *own_children->pids.insert(spawn(options)).first;
+}
+
 }  // namespace
+
+void reap_orphans_if_first() {
+  if (getpid() != 1) return;
+  own_children = new OwnChildren;
+  std::thread([] {
+    for (;; reap_orphans()) std::this_thread::sleep_for(std::chrono::seconds(1));
+  }).detach();
+}
 
 std::string ProcessEnd::describe() const {
   if (signal == 0) return fmt::format("exited with code {}", code);
@@ -85,7 +118,7 @@ std::string ProcessEnd::describe() const {
 }
 
 Process::Process(const ProcessOptions& options)
-    : pid_(spawn(options)),
+    : pid_(spawn_own(options)),
       pidfd_(static_cast<int>(::syscall(SYS_pidfd_open, pid_, 0)), "watch a child process") {}
 
 Process::~Process() {
@@ -103,6 +136,10 @@ std::optional<ProcessEnd> Process::reap(bool block) {
   int status = 0;
   const pid_t ended = TEMP_FAILURE_RETRY(::waitpid(pid_, &status, block ? 0 : WNOHANG));
   if (ended == 0) return std::nullopt;
+  if (own_children != nullptr) {
+    const std::lock_guard lock(own_children->mutex);
+    own_children->pids.erase(pid_);
+  }
   // A program that ignores SIGCHLD, as a game server may, is never told its children's codes.
   if (ended < 0) return end_ = ProcessEnd{.code = -1};
   return end_ = WIFEXITED(status) ? ProcessEnd{.code = WEXITSTATUS(status)}

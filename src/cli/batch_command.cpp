@@ -52,7 +52,7 @@ class Lane {
           recording = reader_.open(entry);  // Its copies may have moved meanwhile.
         }
       }
-      one.judge(report ? std::move(*report) : rerun::full_report(*recording, trial));
+      one.judge(report ? std::move(*report) : play_here(*recording, trial));
     } catch (const std::exception& error) {
       one.summary = printable(error.what());
     }
@@ -61,6 +61,11 @@ class Lane {
   }
 
  private:
+  static Json play_here(rerun::Recording& recording, rerun::Trial& trial) {
+    const rerun::MemoryTurn turn = take_memory_for(recording, trial);
+    return rerun::full_report(recording, trial);
+  }
+
   // Returns the case's check, and notes in `one` what it tests. The recorded build is known to fail
   // the check that its mark keeps, so only another build is given that.
   std::optional<rerun::CheckSource> choose_test(const SuiteEntry& entry,

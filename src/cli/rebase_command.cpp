@@ -253,6 +253,7 @@ struct Rebase {
       own.first_step_is_chosen = target.choice.from.has_value();
       rerun::RebaseOptions options = for_all;
       options.check_beside = check_beside(entry.name);
+      const rerun::MemoryTurn turn = take_memory_for(*recording, own);
       return rebase_mark(*recording, own, options,
                          stays_in_cluster ? Destination{reader.cluster(), copies}
                                           : Destination{.file = file_for(entry)},

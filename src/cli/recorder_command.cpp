@@ -1,7 +1,7 @@
-#include <sys/stat.h>
-
-#include "base/files.hpp"
+#include "base/computer.hpp"
 #include "base/log.hpp"
+#include "base/log_output.hpp"
+#include "base/orphans.hpp"
 #include "base/priority.hpp"
 #include "base/process.hpp"
 #include "cli/command.hpp"
@@ -22,19 +22,21 @@ http::Site::Monitor monitor(const recorder::Recorder& recorder) {
           [&] { return recorder.ready(); }};
 }
 
-std::string kernel_name() {
-  return "kernel-" +
-         format::object_id(read_file("/proc/sys/kernel/random/boot_id")).hex().substr(0, 12);
-}
-
-// Every container has a host name of its own, so there that says nothing of the machine.
-std::string failure_domain(const protocol::Settings& settings) {
-  constexpr ino_t kHostsOwnNames = 0xEFFFFFFE;  // The kernel's first UTS namespace.
-  struct stat names{};
-  if (settings.given.contains("machine") || stat("/proc/self/ns/uts", &names) != 0 ||
-      names.st_ino == kHostsOwnNames)
-    return settings.machine;
-  return kernel_name();
+// Empty if the settings say which machine this is. All recorders that cannot tell share one name,
+// since they may share one disk.
+std::string kernel_name(const protocol::Settings& settings) {
+  if (settings.given.contains("machine")) return "";
+  const BootIdSource source = boot_id_source();
+  if (source == BootIdSource::kContainerManager) {
+    log::warning("this container hides its computer, so all such recorders count as one machine",
+                 "remedy", "set 'machine' to the computer's name");
+    return "machine-not-set";
+  }
+  if (source == BootIdSource::kOperator) {
+    log::warning("this recorder counts as a machine of its own, by a boot id that is not the kernel's",
+                 "remedy", "set 'machine' to the computer's name");
+  }
+  return "kernel-" + format::object_id(boot_id()).hex().substr(0, 12);
 }
 
 struct RunRecorder {
@@ -43,14 +45,16 @@ struct RunRecorder {
   Exit run(Context& context) const {
     keep_freed_buffers();
     give_way_to_steps();
+    reap_orphans_if_first();
     const protocol::Settings& settings = context.settings();
     protocol::Gatekeeper gatekeeper(context.host().loop, settings.credentials.authority);
+    const std::string kernel = kernel_name(settings);
     recorder::Recorder recorder(
         context.host(),
         {.listen = settings.listen.empty() ? kDefaultAddress : settings.listen,
          .advertise = [&](const os::Address& bound) { return settings.advertised(bound); },
-         .machine = failure_domain(settings),
-         .kernel = settings.given.contains("machine") ? "" : kernel_name(),
+         .machine = kernel.empty() || has_computers_host_name() ? settings.machine : kernel,
+         .kernel = kernel,
          .zone = settings.zone,
          .gateways = settings.gateways,
          .seeds = settings.recorders,
@@ -70,6 +74,7 @@ struct RunRecorder {
     context.run(context.real().stop_requested());
     if (const os::Outcome<> synced = context.run(os::attempt(recorder.sync())); !synced) {
       log::error("stopped without a last sync", "why", synced.error().what());
+      log::finish_writing();
       std::_Exit(
           static_cast<int>(Exit::kCouldNotRun));  // Its threads may wait on the disk for good.
     }

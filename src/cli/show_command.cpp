@@ -93,6 +93,10 @@ void add_report(Table& fields, const format::Report& report) {
                    fmt::format("median {} us, p99.9 {} us, worst {} us; {} of {} steps over 2 ms",
                                report.added_p50_us(), report.added_p999_us(), report.added_max_us(),
                                report.steps_over_2ms(), report.steps()));
+  if (report.quota_stalls() > 0) {
+    fields.add_field("held up", fmt::format("{} times, as its container had used up its CPU quota",
+                                            report.quota_stalls()));
+  }
   const std::pair<const char*, uint64_t> losses[] = {
       {"screenshots dropped", report.screenshots_dropped()},
       {"client frames dropped", report.frames_dropped()},
@@ -116,9 +120,10 @@ void print_session(const SessionSummary& summary, int64_t now_unix_ms) {
   fields.add_field("taken over from", to_hex(session.parent_session()));
   if (api::has_stopped_with_no_end(summary)) {
     const std::optional<uint64_t> last = api::last_stored_step(summary);
-    fields.add_field("no end", fmt::format("it stopped {}: it is paused, or its machine was lost, killed or cut off",
-                                           last ? fmt::format("after step {}", *last)
-                                                : "before a step was stored"));
+    fields.add_field(
+        "no end",
+        fmt::format("it stopped {}: it is paused, or its machine was lost, killed or cut off",
+                    last ? fmt::format("after step {}", *last) : "before a step was stored"));
   }
   fields.add_field("world", format_size(session.world_bytes()));
   fields.add_field("steps kept", step_list(summary.kept()));

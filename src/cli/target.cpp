@@ -1,9 +1,8 @@
 #include "cli/target.hpp"
 
-#include <sched.h>
-
 #include <nlohmann/json.hpp>
 
+#include "base/container.hpp"
 #include "base/files.hpp"
 #include "base/limits.hpp"
 #include "base/text.hpp"
@@ -182,9 +181,20 @@ unsigned job_count(std::optional<uint64_t> asked) {
   if (asked && (*asked == 0 || *asked > kMostJobs)) {
     fail(Cause::kInvalid, "--jobs must be from 1 to {}", kMostJobs);
   }
-  cpu_set_t cores{};
-  sched_getaffinity(0, sizeof cores, &cores);
-  return asked.value_or(std::max(CPU_COUNT(&cores), 2));
+  if (asked) return *asked;
+  // Of a usual job. One with a large world waits for its turn (rerun::MemoryTurn).
+  constexpr uint64_t kJobBytes = 256 * limits::kMiB, kJobTasks = 16;
+  const uint64_t fitting =
+      std::min(usable_memory() / kJobBytes,
+               Container::of_process().spare_tasks().value_or(UINT32_MAX) / kJobTasks);
+  return std::clamp<uint64_t>(fitting, 1, std::max(usable_processors(), 2U));
+}
+
+rerun::MemoryTurn take_memory_for(const rerun::Recording& recording, rerun::Trial& trial) {
+  const uint64_t world_bytes = recording.session().world_bytes();
+  const unsigned builds = trial.patched ? 2 : 1;
+  trial.jobs = std::clamp(rerun::MemoryTurn::plays_that_fit(world_bytes) / builds, 1U, trial.jobs);
+  return {world_bytes, builds * trial.jobs};
 }
 
 void announce(const std::string& sentences) {

@@ -1,4 +1,5 @@
 #include "base/log.hpp"
+#include "base/orphans.hpp"
 #include "base/priority.hpp"
 #include "base/process.hpp"
 #include "cli/target.hpp"
@@ -19,6 +20,7 @@ struct Worker {
     rerun::take_callers_environment({});  // The API's callers have none.
     give_way_to_steps(kNicenessOfSpareTime);
     allow_many_files();
+    reap_orphans_if_first();
     const worker::Worker worker(context.real(), context.settings(), job_count(jobs));
     log::info("worker started", "address", worker.address());
     context.run(context.real().stop_requested());

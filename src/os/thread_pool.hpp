@@ -6,6 +6,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/quota_pacer.hpp"
+
 namespace tickrec::os {
 
 // asio::thread_pool deadlocks if the system refuses it a thread. This makes do with those that it
@@ -19,7 +21,12 @@ class ThreadPool {
   template <typename Work>
   void run(Work work) {
     try {
-      while (threads_.size() < wanted_) threads_.emplace_back([this] { queue_.run(); });
+      while (threads_.size() < wanted_) {
+        threads_.emplace_back([this] {
+          pace_this_thread();
+          queue_.run();
+        });
+      }
     } catch (const std::system_error&) {
       if (threads_.empty()) return work();
     }

@@ -163,6 +163,7 @@ void Reporter::flush() {
     count_drop(format::Piece::SHORTCUT, 0, steps, count, "room_busy");
   }
   copy_stats(stats, report_);
+  report_.set_quota_stalls(std::max(report_.quota_stalls(), session_.room.quota_stalls()));
   *report_.mutable_log() = log_account();
   // A hold finds the reports about its window by their steps.
   for (const format::Drop& drop : report_.drops())

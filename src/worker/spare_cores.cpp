@@ -8,11 +8,12 @@
 #include <fstream>
 #include <numeric>
 
+#include "base/container.hpp"
 #include "base/process_time.hpp"
 
 namespace tickrec::worker {
 
-SpareCores::SpareCores() : last_(read()), count_(std::max(last_.cores, 1U)) {}
+SpareCores::SpareCores() : last_(read()), count_(usable_cores()) {}
 
 SpareCores::Reading SpareCores::read() {
   enum Column : uint8_t { kIdle = 3, kWaitingForDisk = 4, kColumns = 8 };
@@ -33,11 +34,13 @@ SpareCores::Reading SpareCores::read() {
   return reading;
 }
 
+bool SpareCores::are_scarce() const { return count_ < 0.2 * usable_cores(); }
+
 void SpareCores::measure() {
   const Reading now = read();
   if (now.all_s <= last_.all_s) return;
   const double lately = (now.idle_or_own_s - last_.idle_or_own_s) / (now.all_s - last_.all_s);
-  count_ = std::midpoint(count_, std::clamp<double>(lately, 0, now.cores));
+  count_ = std::midpoint(count_, std::clamp(lately, 0.0, usable_cores()));
   last_ = now;
 }
 

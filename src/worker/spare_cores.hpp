@@ -5,7 +5,7 @@
 namespace tickrec::worker {
 
 // How much of the cores that this process may use is left by all other programs. What it and its
-// children use themselves counts as left.
+// children use themselves counts as left. It is never more than its container's quota.
 class SpareCores {
  public:
   SpareCores();
@@ -13,7 +13,7 @@ class SpareCores {
   // Call it about once a second. It is an average of the last few calls.
   void measure();
   double count() const { return count_; }
-  bool are_scarce() const { return count_ < 0.2 * last_.cores; }
+  bool are_scarce() const;
 
  private:
   struct Reading {

@@ -45,6 +45,13 @@ Address address_of(const ZydisDecodedOperand& operand) {
           std::max<uint8_t>(operand.mem.scale, 1), operand.mem.disp.value};
 }
 
+// Even for xsave, whose size depends on the processor, and is at most 11 kB so far.
+bool is_far_from_world(const Address& address) {
+  constexpr int64_t kLargestStoreBytes = 1 << 20;
+  return address.registers() == 0 && !game::cards::is_in_world(address.offset) &&
+         !game::cards::is_in_world(address.offset + kLargestStoreBytes);
+}
+
 class Decoder {
  public:
   Decoder() { ZydisDecoderInit(&decoder_, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64); }
@@ -157,6 +164,9 @@ class Decoder {
     }
     if ((operand.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) == 0) return;
     const auto bytes = static_cast<uint16_t>(operand.size / 8);
+    if (bytes > game::cards::kCardBytes && is_far_from_world(address) &&
+        operand.mem.segment != ZYDIS_REGISTER_GS && operand.mem.type == ZYDIS_MEMOP_TYPE_MEM)
+      return;
     const bool is_known =
         operand.mem.type == ZYDIS_MEMOP_TYPE_MEM && bytes > 0 && bytes <= game::cards::kCardBytes &&
         operand.mem.segment != ZYDIS_REGISTER_GS && found.store.kind == Store::Kind::kNone &&

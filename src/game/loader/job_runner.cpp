@@ -1,12 +1,12 @@
 #include "game/loader/job_runner.hpp"
 
-#include <sched.h>
 #include <sys/mman.h>
 
 #include <algorithm>
 #include <charconv>
 #include <cstring>
 
+#include "base/container.hpp"
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "game/loader/library.hpp"
@@ -57,9 +57,9 @@ JobRunner::JobRunner() {
 JobRunner::~JobRunner() = default;
 
 void JobRunner::use_threads() {
-  cpu_set_t usable;
-  if (is_chosen_ || sched_getaffinity(0, sizeof usable, &usable) != 0) return;
-  scheduler_ = make_job_threads(std::min(CPU_COUNT(&usable), kMostThreadsUnasked));
+  if (is_chosen_) return;
+  scheduler_ =
+      make_job_threads(std::min(static_cast<int>(usable_processors()), kMostThreadsUnasked));
 }
 
 int64_t JobRunner::schedule(JobRequest request, uint32_t lane, EnterLane* enter) {

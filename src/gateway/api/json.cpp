@@ -70,6 +70,7 @@ Json report_json(const format::Report& report) {
           {"added_p999_us", report.added_p999_us()},
           {"added_max_us", report.added_max_us()},
           {"tracks_writes", report.tracks_writes()},
+          {"quota_stalls", report.quota_stalls()},
           {"uplink_restarts", report.uplink_restarts()},
           {"screenshots_stored", report.screenshots_stored()},
           {"screenshots_dropped", report.screenshots_dropped()},

@@ -1,7 +1,6 @@
 #include "rerun/causes/call_stack.hpp"
 
 #include <elfutils/libdwfl.h>
-#include <sys/uio.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -53,13 +52,6 @@ bool is_in_game(uint64_t instruction) {
 }
 
 }  // namespace
-
-Bytes read_memory(pid_t pid, uint64_t address, size_t size) {
-  Bytes bytes(size, '\0');
-  const iovec here{bytes.data(), size}, there{reinterpret_cast<void*>(address), size};
-  process_vm_readv(pid, &here, 1, &there, 1, 0);
-  return bytes;
-}
 
 CallStackReader::CallStackReader(pid_t player, const TailCalls& tail_calls)
     : player_(player), tail_calls_(tail_calls), modules_(dwfl_begin(&kCallbacks), dwfl_end) {

@@ -26,9 +26,6 @@ struct SourceFrame {
   bool is_games_own() const { return is_lua || (line != 0 && !is_library); }
 };
 
-// A child's memory. What cannot be read is zeros.
-Bytes read_memory(pid_t pid, uint64_t address, size_t size);
-
 // Reads the calls in progress of a player that this thread traces.
 class CallStackReader {
  public:

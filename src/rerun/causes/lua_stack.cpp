@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "rerun/process/process_memory.hpp"
 #include "state/types/lua_layout.hpp"
 
 namespace tickrec::rerun {
@@ -19,7 +20,8 @@ constexpr uint64_t kInstructionBytes = sizeof(layout::Instruction);
 template <typename T>
 T read(pid_t player, uint64_t address) {
   T value{};
-  read_memory(player, address, sizeof value).copy(reinterpret_cast<char*>(&value), sizeof value);
+  read_mapped_memory(player, address, sizeof value)
+      .copy(reinterpret_cast<char*>(&value), sizeof value);
   return value;
 }
 
@@ -55,7 +57,7 @@ int line_before(uint64_t next, pid_t player, const layout::Prototype& code) {
   int64_t line = code.first_line;
   uint64_t row = code.absolute_lines;
   for (const char distance :
-       read_memory(player, code.lines, (next - code.instructions) / kInstructionBytes)) {
+       read_mapped_memory(player, code.lines, (next - code.instructions) / kInstructionBytes)) {
     if (distance == INT8_MIN) {
       line = read<int32_t>(player, row + sizeof(int32_t));
       row += layout::Prototype::kAbsoluteLineBytes;
@@ -67,7 +69,7 @@ int line_before(uint64_t next, pid_t player, const layout::Prototype& code) {
 }
 
 std::string source_name(pid_t player, const layout::Prototype& code) {
-  std::string name = read_memory(player, code.source + sizeof(layout::String), kLongestName);
+  std::string name = read_mapped_memory(player, code.source + sizeof(layout::String), kLongestName);
   name.resize(std::min({name.find('\0'), name.find('\n'), name.size()}));
   return name.starts_with('=') || name.starts_with('@') ? name.substr(1) : name;
 }

@@ -84,9 +84,10 @@ class Examination {
     check_obstacles();
     if (build_warning_) findings_.push_back(*build_warning_);
     server_orders_.add_findings(findings_);
-    if (is_server_ && step_ > Step(0))
-      findings_.push_back(
-          server_costs_.finding(server_wire::Config::unpack(exercise_.config).steps_per_second));
+    if (is_server_) {
+      server_costs_.add_findings(server_wire::Config::unpack(exercise_.config).steps_per_second,
+                                 findings_);
+    }
     return findings_;
   }
 

@@ -1,12 +1,12 @@
 #include "rerun/doctor/game_process.hpp"
 
-#include <fcntl.h>
 #include <fmt/ranges.h>
 
 #include <filesystem>
 
 #include "base/text.hpp"
 #include "game/runtime/exchange.hpp"
+#include "rerun/process/process_memory.hpp"
 
 namespace tickrec::doctor {
 namespace {
@@ -73,7 +73,7 @@ void GameProcess::give(Readings readings, Order& order) {
 }
 
 void GameProcess::take(const rerun::Answer& answer) {
-  step_ms_ = answer.step_ms();
+  step_work_ = std::chrono::microseconds(answer.step_work_us());
   readings_.append(answer.readings());
   obstacle_ = printable(answer.obstacle());
   messages_ = answer.messages();
@@ -99,32 +99,17 @@ bool GameProcess::agrees_with(const GameProcess& other) const {
 }
 
 Bytes GameProcess::world_now() const {
-  return read_memory(ingame::kWorldAddress, player_.world().view().size());
+  return rerun::read_memory(pid(), ingame::kWorldAddress, player_.world().view().size());
 }
 
 Bytes GameProcess::stack() const {
   constexpr size_t kBytes = 128 << 10;
-  return read_memory(ingame::kStackTopAddress - kBytes, kBytes);
+  return rerun::read_memory(pid(), ingame::kStackTopAddress - kBytes, kBytes);
 }
 
 uint64_t GameProcess::race_address() const {
   const uint64_t place = ingame::kExchangeAddress + offsetof(ingame::Exchange, race_address);
-  return ByteReader(read_memory(place, sizeof(uint64_t))).fixed<uint64_t>();
-}
-
-// Not by process_vm_readv(), which a room's container forbids.
-Bytes GameProcess::read_memory(uint64_t address, size_t size) const {
-  constexpr std::string_view kDoing = "read the memory of the game's process";
-  const Fd memory(open(fmt::format("/proc/{}/mem", pid()).c_str(), O_RDONLY | O_CLOEXEC), kDoing);
-  Bytes copy(size, '\0');
-  for (size_t done = 0; done < size;) {
-    const ssize_t read =
-        pread(memory.get(), copy.data() + done, size - done, static_cast<off_t>(address + done));
-    if (read == 0) errno = ESRCH;
-    if (read <= 0) fail_errno(kDoing);
-    done += read;
-  }
-  return copy;
+  return ByteReader(rerun::read_memory(pid(), place, sizeof(uint64_t))).fixed<uint64_t>();
 }
 
 uint64_t GameProcess::threads() const {

@@ -31,7 +31,8 @@ class GameProcess {
   BytesView readings() const { return readings_; }
   BytesView messages() const { return messages_; }
   // The time that its last step took, rounded down.
-  uint64_t step_ms() const { return step_ms_; }
+  // In processor time, which a busy machine does not lengthen.
+  os::Duration step_work() const { return step_work_; }
   // Why a room would answer F8 with `cannot_rerun` by now. Empty if it would not.
   const std::string& obstacle() const { return obstacle_; }
   bool agrees_with(const GameProcess& other) const;
@@ -51,14 +52,13 @@ class GameProcess {
   void give(Readings readings, rerun::Order& order);
   void take(const rerun::Answer& answer);
   void start(const rerun::Order& order);
-  Bytes read_memory(uint64_t address, size_t size) const;
 
   const types::Program& program_;
   rerun::Player player_;
   Bytes readings_;
   Bytes messages_;
   std::string obstacle_;
-  uint64_t step_ms_ = 0;
+  os::Duration step_work_{};
   uint64_t hash_ = 0;
   uint64_t digest_ = 0;
 };

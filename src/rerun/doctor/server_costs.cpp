@@ -1,15 +1,23 @@
 #include "rerun/doctor/server_costs.hpp"
 
+#include <numeric>
+#include <span>
+
 #include "base/readings.hpp"
 #include "game/runtime/thread_slices.hpp"
 #include "state/types/threads.hpp"
 
 namespace tickrec::doctor {
+namespace {
+
+double average(std::span<const double> values) {
+  return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
+}
+
+}  // namespace
 
 void ServerCosts::note(const GameProcess& live) {
-  ++steps_;
-  total_ms_ += live.step_ms();
-  longest_ms_ = std::max(longest_ms_, live.step_ms());
+  work_ms_.push_back(std::chrono::duration<double, std::milli>(live.step_work()).count());
   const types::WorldView world = live.world();
   most_threads_ = std::max(most_threads_, types::threads_of(world.program(), world.world()).size());
   if (std::ranges::count(unpack_readings(live.readings()), ingame::kSlicesSubject, &Reading::path) >
@@ -17,21 +25,36 @@ void ServerCosts::note(const GameProcess& live) {
     ++interrupted_steps_;
 }
 
-Finding ServerCosts::finding(uint32_t steps_per_second) const {
+void ServerCosts::add_findings(uint32_t steps_per_second, std::vector<Finding>& findings) const {
+  if (work_ms_.empty()) return;
   const double step_ms = 1000.0 / steps_per_second;
+  // The first half may be a map that is loading.
+  if (const double work_ms = average(std::span(work_ms_).subspan(work_ms_.size() / 2));
+      work_ms > step_ms) {
+    findings.push_back(
+        {true,
+         "too_slow",
+         "Its work does not fit in its steps, since all its threads share one core.",
+         {fmt::format(
+             "{:.0f} ms of work in a step of {:.0f} ms: it would run at {:.0f}% of its speed",
+             work_ms, step_ms, 100 * step_ms / work_ms)},
+         "Give a frame less work, or move work to other cores with tickrec_run_outside(). If its "
+         "rooms have faster cores than this machine, add --allow too_slow.",
+         Finding::Risk::kOpen});
+  }
   Finding costs{false, "costs", "It runs in steps, and all its threads share one core."};
   costs.places = {
       fmt::format("threads: {}", most_threads_),
-      fmt::format("work in a step of {:.0f} ms: under {} ms on average, and under {} ms at most",
-                  step_ms, (total_ms_ + 2 * steps_ - 1) / std::max<uint64_t>(steps_, 1),
-                  longest_ms_ + 1),
-      fmt::format("steps that interrupted long work: {} of {}", interrupted_steps_, steps_),
+      fmt::format("work in a step of {:.0f} ms: {:.1f} ms on average, and {:.1f} ms at most",
+                  step_ms, average(work_ms_), std::ranges::max(work_ms_)),
+      fmt::format("steps that interrupted long work: {} of {}", interrupted_steps_,
+                  work_ms_.size()),
       fmt::format("a packet's wait for its step: {:.0f} ms on average, and up to {:.0f} ms",
                   step_ms / 2, step_ms)};
   costs.remedy =
       "`tickrec record` measures these with real players. A higher --rate shortens the wait, and "
       "tickrec/background.h moves long work out of the way.";
-  return costs;
+  findings.push_back(std::move(costs));
 }
 
 }  // namespace tickrec::doctor

@@ -10,13 +10,11 @@ class ServerCosts {
  public:
   // After each step but step 0.
   void note(const GameProcess& live);
-  Finding finding(uint32_t steps_per_second) const;
+  void add_findings(uint32_t steps_per_second, std::vector<Finding>& findings) const;
 
  private:
-  uint64_t steps_ = 0;
+  std::vector<double> work_ms_;  // Of each step.
   uint64_t interrupted_steps_ = 0;
-  uint64_t total_ms_ = 0;
-  uint64_t longest_ms_ = 0;
   size_t most_threads_ = 0;
 };
 

@@ -185,7 +185,10 @@ class Child {
   void step(const Order& order) {
     begin_readings(order);
     step_began_ = std::chrono::steady_clock::now();
+    const capture::Duration work_before = capture::thread_cpu_time();
     note(order, game_->step(Step(order.step()), order.actions()));
+    answer_.set_step_work_us((capture::thread_cpu_time() - work_before) /
+                             std::chrono::microseconds(1));
     answer_.set_step_ms(step_ms());
   }
 

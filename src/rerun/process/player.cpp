@@ -182,6 +182,8 @@ std::string Player::how_it_ended() {
 
 // A game that has outlived the same refusal before does not stop for it.
 void Player::throw_if_refused_in(Step step) const {
+  if (thread_limit_ && thread_limit_->has_lacked_a_thread())
+    throw Interrupted("could not start a thread, since its container allows no more");
   if (!options_.is_patch || !thread_limit_) return;
   const auto makes_sockets = [this] {
     const elf::File library(read_to_end(read_only(library_.get()).get()));

@@ -19,6 +19,7 @@
 #include "base/limits.hpp"
 #include "rerun/process/interruption.hpp"
 #include "rerun/process/pretended_disk.hpp"
+#include "rerun/process/thread_limit.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -135,6 +136,11 @@ int64_t answer_path_call(int call, const std::array<greg_t, 4>& arguments) {
 void answer_trapped_call(int /*signal*/, siginfo_t* info, void* context) {
   if (info->si_syscall == SYS_tgkill) exit_for_own_signal(SIGKILL);
   greg_t* registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
+  if (std::ranges::count(kNotedCalls, info->si_syscall) > 0) {
+    tell_of_refusal(info->si_syscall, registers[REG_RDI], registers[REG_RSI]);
+    registers[REG_RAX] = -EPERM;
+    return;
+  }
   registers[REG_RAX] = answer_path_call(info->si_syscall, {registers[REG_RDI], registers[REG_RSI],
                                                            registers[REG_RDX], registers[REG_R10]});
 }
@@ -167,9 +173,8 @@ void load_filter(bool is_supervised) {
   for (const int call : kPathCalls) always(SCMP_ACT_TRAP, call);
   for (const int call : kIgnoredCalls) always(SCMP_ACT_ERRNO(0), call);
   // With no tracer this refuses too, but unlike an error it lets the other filter ask first.
-  for (const int call : kNotedCalls) {
-    if (is_supervised) always(SCMP_ACT_TRACE(0), call);
-  }
+  for (const int call : kNotedCalls)
+    always(is_supervised ? SCMP_ACT_TRACE(0) : SCMP_ACT_TRAP, call);
   for (const int command : {F_GETFD, F_SETFD, F_GETFL, F_SETFL})  // As fdopen() needs.
     allow_if(SYS_fcntl, 1, kIoctlMask, command);
   for (const int command : {F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW}) {

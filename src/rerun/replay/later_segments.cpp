@@ -1,7 +1,6 @@
 #include "rerun/replay/later_segments.hpp"
 
-#include <unistd.h>
-
+#include "base/container.hpp"
 #include "base/limits.hpp"
 #include "sdk/capture/threads.hpp"
 
@@ -21,10 +20,7 @@ constexpr uint64_t kWorldsInSegment = 4;
 constexpr uint64_t kMostAtOnce = 48;
 
 // For the segments' worlds, and as much again for the steps that they have played.
-uint64_t spare_memory() {
-  const uint64_t all = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  return std::min(all / 8, 4096 * limits::kMiB);
-}
+uint64_t spare_memory() { return std::min(usable_memory() / 8, 4096 * limits::kMiB); }
 
 // More than the cores, or a last few segments would have the machine to themselves.
 size_t segments_at_once(uint64_t world_bytes) {

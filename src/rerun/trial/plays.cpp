@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "base/container.hpp"
 #include "base/limits.hpp"
 #include "game/server/config.hpp"
 #include "rerun/trial/later_readings.hpp"
@@ -106,7 +107,8 @@ bool Plays::may_seed_itself() const {
 }
 
 size_t Plays::most_at_once() const {
-  const uint64_t fitting = kMemoryForPlays / builds_.patched.start.world->view().size();
+  const uint64_t fitting =
+      std::min(kMemoryForPlays, usable_memory() / 4) / builds_.patched.start.world->view().size();
   return std::max<uint64_t>(std::min<uint64_t>({trial_.jobs, kMostAtOnce, fitting}), 1);
 }
 

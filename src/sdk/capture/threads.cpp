@@ -12,6 +12,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/quota_pacer.hpp"
 #include "sdk/capture/mapping.hpp"
 
 namespace tickrec::capture {
@@ -58,10 +59,7 @@ Duration thread_cpu_time() {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-unsigned usable_processors() {
-  cpu_set_t allowed;
-  return sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
-}
+unsigned usable_processors() { return tickrec::usable_processors(); }
 
 std::jthread start_thread(const char* name, std::function<void(std::stop_token)> work) {
   sigset_t all;
@@ -70,6 +68,7 @@ std::jthread start_thread(const char* name, std::function<void(std::stop_token)>
   pthread_sigmask(SIG_SETMASK, &all, &before);
   std::jthread thread([name, work = std::move(work)](std::stop_token stop) {
     pthread_setname_np(pthread_self(), name);
+    pace_this_thread();
     work(std::move(stop));
   });
   pthread_sigmask(SIG_SETMASK, &before, nullptr);

@@ -58,6 +58,8 @@ class RoomFeed {
   virtual std::vector<Press> read_presses() = 0;
   // Ends a press. Until then, the tester sees it as pending. Unknown marks are ignored.
   virtual void answer(const MarkId& mark, const Answer& answer) = 0;
+  // How often its container has used up its CPU quota, since this uplink started.
+  virtual uint64_t quota_stalls() const { return 0; }
   // As tickrec_room_saving_percent() is to give it.
   virtual void show_saving(uint8_t /*percent*/) {}
 

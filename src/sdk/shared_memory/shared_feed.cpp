@@ -7,6 +7,7 @@
 
 #include "base/cut_readings.hpp"
 #include "base/priority.hpp"
+#include "base/quota_pacer.hpp"
 #include "os/offload.hpp"
 #include "sdk/shared_memory/checkpointer.hpp"
 
@@ -77,6 +78,9 @@ class Feed final : public SharedFeed {
             std::min(shared_.set_up_bytes, limits::kSetUpReadingBytes)};
   }
   RoomStats stats() const override { return shared_.counters.read(); }
+  uint64_t quota_stalls() const override {
+    return quota_ ? std::max(quota_->stalls(), earlier_stalls_) - earlier_stalls_ : 0;
+  }
   uint64_t world_bytes() const override { return checkpointer_.world_bytes(); }
   uint32_t step_cpu_us() const override { return shared_.counters.step_cpu_us; }
 
@@ -251,6 +255,8 @@ class Feed final : public SharedFeed {
   capture::Clock::time_point written_at_;
   std::unordered_set<uint64_t> known_presses_;
   capture::Clock::time_point signalled_;
+  const std::optional<CpuQuota> quota_ = Container::of_process().cpu_quota();
+  const uint64_t earlier_stalls_ = quota_ ? quota_->stalls() : 0;
   Checkpointer checkpointer_;
 };
 
@@ -267,6 +273,8 @@ std::unique_ptr<SharedFeed> SharedFeed::inherit(os::Loop& loop) {
   // A Ctrl-C that ends the room must leave its uplink to save the rest. A session also has a
   // priority of its own (uplink::SessionPriority), which starts high, since the room is waiting.
   if (setsid() < 0) setpgid(0, 0);
+  if (const std::optional<CpuQuota> quota = Container::of_process().cpu_quota())
+    keep_within_quota(*quota, getppid());
   // Duplicates, since these numbers may belong to something else if no room started this process.
   const auto copy = [](int fd) { return Fd(fcntl(fd, F_DUPFD_CLOEXEC, 0)); };
   return open(loop, {copy(kSharedFd), copy(kSpoolFd), copy(kDoorbellFd)});

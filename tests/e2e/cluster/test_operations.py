@@ -3,7 +3,10 @@ import json
 import re
 import shutil
 
+import pytest
+
 from harness import SOURCE, wait_until
+from lan import BOOT_ID
 from recordings import expect_exact, newest_step, session_of, wait_for_step, wait_until_kept
 
 GUIDE = (SOURCE / "docs/operations.md").read_text().replace("\\\n", "")
@@ -78,14 +81,19 @@ def test_a_rolling_restart_under_load_loses_no_action_and_no_mark(cluster):
     wait_until(lambda: held() >= saved, "every mark has its copies")
 
 
-def test_containers_on_one_kernel_are_one_machine(lan):
+@pytest.mark.parametrize("set_up", [
+    "", f"hostname > .lxc-boot-id; mount --bind .lxc-boot-id {BOOT_ID}",
+    f"hostname > id; mount --bind id {BOOT_ID}; mount -t tmpfs tmpfs /run; mkdir /run/host; "
+    "echo other > /run/host/container-manager"], ids=["Docker", "LXC", "another manager"])
+def test_containers_on_one_kernel_are_one_machine(lan, set_up):
     desk = lan.add("desk")
     desk.shell("tickrec init studio --gateways desk:7400")
     server = desk.folder / "studio/server.toml"
     desk.start(f"tickrec gateway --config {server} --listen 0.0.0.0:7400 --data /srv")
     for name in ("pod1", "pod2", "pod3"):
-        lan.add(name, is_container=True).start(
-            f"tickrec recorder --config {server} --listen 0.0.0.0:7410 --data /srv")
+        pod = lan.add(name, is_container=True)
+        pod.shell(set_up)
+        pod.start(f"tickrec recorder --config {server} --listen 0.0.0.0:7410 --data /srv")
 
     def status():
         done = desk.shell("tickrec status --json --config studio/operator.toml", code=None)

@@ -5,10 +5,9 @@ import signal
 
 import pytest
 
+from containers import namespaces
 from harness import BIN, run, wait_until
 from processes import children_of
-
-CONTAINER = ["--user", "--map-root-user", "--pid", "--fork", "--kill-child", "--mount-proc"]
 
 # It says which signal it has taken. SIGUSR1 crashes it.
 SERVER = """
@@ -28,10 +27,9 @@ int main(void) {
 }"""
 
 
-def start(servers, cluster, *before, program="/usr/bin/unshare"):
-    if run("unshare", *CONTAINER, "true", env=None, code=None).returncode != 0:
-        pytest.skip("this user may not make namespaces")
-    pod = cluster.spawn(program, *before, BIN / "tickrec", "record", "--",
+def start(servers, cluster, *first):
+    container = namespaces("--pid", "--fork", "--kill-child", "--mount-proc")
+    pod = cluster.spawn("/usr/bin/env", *container, *first, BIN / "tickrec", "record", "--",
                         servers.build_text("server.c", SERVER))
     wait_until(lambda: "playing" in pod.output.read_text(), "the server plays")
     [pod.session] = re.findall(r"recording session (\w+)", pod.log.read_text())
@@ -49,7 +47,7 @@ def marks_of(cluster, session):
 @pytest.mark.parametrize("first", [[], ["sh", "-c", '"$@"; exit $?', "-"]], ids=["itself", "shell"])
 def test_a_crash_in_a_container_is_saved_before_that_ends(servers, shared_cluster, first):
     cluster = shared_cluster
-    pod = start(servers, cluster, *CONTAINER, *first)
+    pod = start(servers, cluster, *first)
     os.kill(descendant(pod.process.pid, 2 if first else 1), signal.SIGUSR1)
     assert pod.wait() == 128 + signal.SIGSEGV
     [crash] = wait_until(lambda: marks_of(cluster, pod.session), "the mark is listed")
@@ -60,7 +58,7 @@ def test_a_crash_in_a_container_is_saved_before_that_ends(servers, shared_cluste
 
 def test_with_no_cluster_it_ends_once_the_crash_is_on_the_disk(servers, make_cluster):
     cluster = make_cluster(recorders=3, gateways=1)
-    pod = start(servers, cluster, *CONTAINER)
+    pod = start(servers, cluster)
     for recorder in cluster.recorders:
         recorder.stop()
     os.kill(descendant(pod.process.pid, 1), signal.SIGUSR1)
@@ -76,7 +74,7 @@ def test_with_no_cluster_it_ends_once_the_crash_is_on_the_disk(servers, make_clu
 
 def test_a_container_that_is_killed_has_no_end_and_gets_no_mark(servers, make_cluster):
     cluster = make_cluster(recorders=3, gateways=1)
-    pod = start(servers, cluster, *CONTAINER)
+    pod = start(servers, cluster)
     wait_until(lambda: cluster.json("show", pod.session, code=None).get("kept"), "steps are stored")
     os.kill(descendant(pod.process.pid, 1), signal.SIGKILL)
     wait_until(lambda: cluster.json("show", pod.session)["stopped_with_no_end"], "it is missed")

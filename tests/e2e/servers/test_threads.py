@@ -281,3 +281,36 @@ def test_blame_names_the_line_that_read_a_value(servers, tmp_path):
     for path, line in ("first", 8), ("second", 9):
         at = servers.json("blame", done.file, path, "--to", 4)["writes"][0]["at"]
         assert at and at["file"].endswith("reader.cpp") and at["line"] == line
+
+
+CROWD = """
+#include <tickrec/server.h>
+#include <unistd.h>
+#include <cstdlib>
+#include <thread>
+#include <vector>
+unsigned long sums[4];
+int main(int, char** arguments) {
+  const long rounds = atol(arguments[1]);
+  for (;; tickrec_end_step()) {
+    std::vector<std::jthread> crew;
+    for (unsigned long& sum : sums) {
+      crew.emplace_back([&sum, rounds] {
+        for (long round = 0; round < rounds; ++round) sum = (sum ^ sum >> 7) * 0x9e3779b9 + 1;
+      });
+    }
+  }
+}"""
+
+
+def test_the_doctor_fails_a_server_whose_work_does_not_fit_its_step(servers):
+    """No processor does 120 million of those rounds in 33 ms, nor needs that for 4,000."""
+    program = servers.build_text("crowd.cpp", CROWD)
+
+    def examine(rounds, *flags):
+        return servers.json("doctor", "--steps", 6, *flags, "--", program, rounds, code=None)
+
+    assert examine(1000)["verdict"] == "safe"
+    slow = examine(30_000_000)
+    assert [finding["kind"] for finding in slow["findings"] if finding["fault"]] == ["too_slow"]
+    assert examine(30_000_000, "--allow", "too_slow")["verdict"] == "allowed"

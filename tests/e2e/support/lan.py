@@ -18,6 +18,7 @@ class Machine:
         self.folder, self.name, self.programs = folder / name, name, []
         self.folder.mkdir(parents=True)
         self.env = clean_environment(self.folder)
+        self.env.pop("container", None)
         self.env["PATH"] += ":/usr/sbin"
         self.idler = subprocess.Popen([*unshare, "--net", "--uts", "--mount", "cat"],
                                       stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
@@ -58,6 +59,7 @@ class Lan:
         (folder / "hosts").write_text("127.0.0.1 localhost\n")
 
     def add(self, name, is_container=False):
+        """A container has this kernel's boot id."""
         machine = Machine(self.folder, name, *self.switch.enter, "unshare")
         self.machines.append(machine)
         machine.ip = f"10.0.0.{len(self.machines)}"
@@ -69,7 +71,8 @@ class Lan:
                       f"mount --bind {self.folder}/hosts /etc/hosts; ip link set lo up\n"
                       f"ip address add {machine.ip}/24 dev eth0; ip link set eth0 up")
         if not is_container:
-            machine.shell(f"echo {name} > boot_id; mount --bind boot_id {BOOT_ID}")
+            machine.shell(f"echo {name} > boot_id; mount --bind boot_id {BOOT_ID}\n"
+                          "mount -t tmpfs tmpfs /run")  # It may tell of a container's manager.
         return machine
 
     def close(self):
