@@ -290,22 +290,24 @@ CROWD = """
 #include <thread>
 #include <vector>
 unsigned long sums[4];
+[[gnu::HOW]] inline void mix(unsigned long& sum) { sum = (sum ^ sum >> 7) * 0x9e3779b9 + 1; }
 int main(int, char** arguments) {
   const long rounds = atol(arguments[1]);
   for (;; tickrec_end_step()) {
     std::vector<std::jthread> crew;
     for (unsigned long& sum : sums) {
       crew.emplace_back([&sum, rounds] {
-        for (long round = 0; round < rounds; ++round) sum = (sum ^ sum >> 7) * 0x9e3779b9 + 1;
+        for (long round = 0; round < rounds; ++round) mix(sum);
       });
     }
   }
 }"""
 
 
-def test_the_doctor_fails_a_server_whose_work_does_not_fit_its_step(servers):
+@pytest.mark.parametrize("mix", ["always_inline", "noipa"], ids=["whole", "interrupted"])
+def test_the_doctor_fails_a_server_whose_work_does_not_fit_its_step(servers, mix):
     """No processor does 120 million of those rounds in 33 ms, nor needs that for 4,000."""
-    program = servers.build_text("crowd.cpp", CROWD)
+    program = servers.build_text("crowd.cpp", CROWD, f"-DHOW={mix}")
 
     def examine(rounds, *flags):
         return servers.json("doctor", "--steps", 6, *flags, "--", program, rounds, code=None)
