@@ -33,8 +33,9 @@ std::string kernel_name(const protocol::Settings& settings) {
     return "machine-not-set";
   }
   if (source == BootIdSource::kOperator) {
-    log::warning("this recorder counts as a machine of its own, by a boot id that is not the kernel's",
-                 "remedy", "set 'machine' to the computer's name");
+    log::warning(
+        "this recorder counts as a machine of its own, by a boot id that is not the kernel's",
+        "remedy", "set 'machine' to the computer's name");
   }
   return "kernel-" + format::object_id(boot_id()).hex().substr(0, 12);
 }

@@ -42,8 +42,9 @@ void ServerCosts::note(const GameProcess& live) {
   const auto is_interrupted = [](const types::ThreadEntry& thread) {
     return thread.record.state == ingame::ThreadRecord::State::kInterrupted;
   };
-  const bool is_cut = world.program().place_in_frame(world.world()) == ingame::FramePlace::kInside &&
-                      std::ranges::any_of(threads, is_interrupted);
+  const bool is_cut =
+      world.program().place_in_frame(world.world()) == ingame::FramePlace::kInside &&
+      std::ranges::any_of(threads, is_interrupted);
   frame_cuts_.push_back(is_cut ? 1 : 0);
   if (std::ranges::count(unpack_readings(live.readings()), ingame::kSlicesSubject, &Reading::path) >
       0)
@@ -55,12 +56,13 @@ void ServerCosts::add_findings(uint32_t steps_per_second, std::vector<Finding>& 
   const double step_ms = 1000.0 / steps_per_second;
   const double work_ms = average(once_loaded(work_ms_)), cut = average(once_loaded(frame_cuts_));
   if (work_ms > step_ms) {
-    findings.push_back(too_slow(
-        fmt::format("{:.0f} ms of work in a step of {:.0f} ms: it would run at {:.0f}% of its speed",
-                    work_ms, step_ms, 100 * step_ms / work_ms)));
+    findings.push_back(too_slow(fmt::format(
+        "{:.0f} ms of work in a step of {:.0f} ms: it would run at {:.0f}% of its speed", work_ms,
+        step_ms, 100 * step_ms / work_ms)));
   } else if (cut >= kMostCutFrames) {
     findings.push_back(too_slow(fmt::format(
-        "{:.0f}% of its steps ran out of time while a frame waited for other threads' work", 100 * cut)));
+        "{:.0f}% of its steps ran out of time while a frame waited for other threads' work",
+        100 * cut)));
   }
   Finding costs{false, "costs", "It runs in steps, and all its threads share one core."};
   costs.places = {

@@ -13,7 +13,7 @@ class ServerCosts {
   void add_findings(uint32_t steps_per_second, std::vector<Finding>& findings) const;
 
  private:
-  std::vector<double> work_ms_;  // Of each step.
+  std::vector<double> work_ms_;     // Of each step.
   std::vector<double> frame_cuts_;  // 1 for a step that ran out of time in the middle of a frame.
   uint64_t interrupted_steps_ = 0;
   size_t most_threads_ = 0;
