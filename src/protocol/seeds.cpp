@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 // A seed is silent after twice this. A first connection takes 65 ms at p99 on small machines.
 constexpr os::Duration kTimeToPing = 75ms;
 constexpr unsigned kMostAnswers = 4;
+// By then a hop that was late because it is silent has been tested, and is left out of the route.
+constexpr os::Duration kTimeToGoRoundSilence = 1700ms;
 constexpr int kMostAskedDirectly = 16;
 constexpr os::Duration kTimeToAskDirectly = 250ms;
 constexpr os::Duration kTimeForOtherSeeds = 3s;
@@ -31,6 +33,14 @@ void keep_existing(Findings& findings) {
   auto& matches = *findings.mutable_matches();
   matches.erase(std::remove_if(matches.begin(), matches.end(), std::not_fn(exists)), matches.end());
 }
+
+bool is_too_slow(const Find::Reply& reply) {
+  return reply.late() && !reply.cut_off() && reply.findings().matches().empty();
+}
+
+// Against kMostAnswers. If the registrars are slow, each further seed makes them slower.
+unsigned weight_of(const Find::Reply& reply) { return reply.late() ? 2 : 1; }
+unsigned weight_of(const Message&) { return 1; }
 
 template <typename Reply>
 os::Task<std::optional<Reply>> as_event(os::Task<Reply> call) {
@@ -111,8 +121,8 @@ os::Task<typename Request::Reply> Seeds::ask(Request request, os::Duration time)
         std::rotate(addresses_.begin(), place, std::next(place));
         co_return std::move(*reply);
       }
+      answers += weight_of(*reply);
       doubtful = std::move(reply);
-      ++answers;
     }
   }
   if (doubtful) co_return std::move(*doubtful);
@@ -163,7 +173,7 @@ os::Task<Find::Reply> Seeds::ask_registrars(Subject subject) {
 os::Task<Findings> Seeds::find(Subject subject, os::Task<Findings> catalogue) {
   require_digits(subject);
   const os::Time start = host_.loop.now();
-  const Find::Reply registered = co_await ask_registrars(subject);
+  Find::Reply registered = co_await ask_registrars(subject);
   Findings found = registered.findings();
   const bool all_heard = is_survey(found) && silent_in(found, copies_) == 0;
   if (found.matches_size() == 1 || (all_heard && found.matches_size() > 1)) co_return found;
@@ -173,8 +183,14 @@ os::Task<Findings> Seeds::find(Subject subject, os::Task<Findings> catalogue) {
     *found.mutable_matches() = known->matches();
     co_return found;
   }
-  if (registered.late() && !registered.cut_off() && found.matches().empty())
-    fail(Cause::kUnavailable, "the recorders are too slow to look it up; try again");
+  if (is_too_slow(registered)) {
+    co_await os::sleep_until(host_.loop, start + kTimeToGoRoundSilence);
+    registered = co_await ask_registrars(subject);
+    if (is_too_slow(registered))
+      fail(Cause::kUnavailable, "the recorders are too slow to look it up; try again");
+    found = registered.findings();
+    if (found.matches_size() == 1) co_return found;
+  }
   if (!known) {
     const std::optional<Findings> surveyed = all_heard ? std::optional(found) : std::nullopt;
     co_return co_await survey_and_ask_ledger(subject, surveyed);

@@ -142,7 +142,7 @@ os::Task<protocol::Find::Reply> Directory::ask_registrars(Subject subject) {
         (!finished->outcome->has_findings() && host_.loop.now() > began + kFindTime / 2))
       ++late;
   }
-  reply.set_late(2 * late > kRegistrars);
+  reply.set_late(late == kRegistrars);  // Two silent machines can stop only two of the routes.
   co_return reply;
 }
 
