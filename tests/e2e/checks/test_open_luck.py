@@ -1,4 +1,4 @@
-"""Each asserts the right answer where the README's known issues say that there is another."""
+"""Each asserts the right answer where docs/known-issues.md says that there is another."""
 import pytest
 
 from test_obligations import (CORPSES, EACH_SHOT, LARGER_POOL, NO_HARM, POOL, SHOTS, VISITS,
