@@ -135,21 +135,20 @@ def test_a_room_follows_a_name_whose_old_address_leads_to_another_recorder(site)
     room.wait_for("answer")
     names = site.name_servers[0].names
     del names["recorder-3"]
-    for recorder in site.recorders[1:]:
-        recorder.kill()
+    site.recorders[2].kill()
 
-    def restart_third_as(name, ip):
-        site.servers.start(f"tickrec recorder --config server.toml --machine {name} --data {name}"
+    def serve_at(ip, name, data):
+        site.servers.start(f"tickrec recorder --config server.toml --machine {name} --data {data}"
                            f" --listen {ip}:7412 --advertise {name}:7412 --budget 1GB"
                            f" --http {ip}:7512")
 
-    # The room remembers this address for recorder-3, and so holds both its streams' connections.
-    restart_third_as("recorder-2", site.servers.ip)
+    # The room remembers this address for recorder-3. What answers there now is no third machine.
+    serve_at(site.servers.ip, "recorder-2", "other")
     wait_until(lambda: site.room.shell("ss -Htn state established dport = :7412").stdout,
                "the room has called the old address")
     answered = len(room.events("answer")) + 1  # One answer may be on its way.
     site.servers.shell("ip address add 10.0.0.99/24 dev eth0")
-    restart_third_as("recorder-3", "10.0.0.99")
+    serve_at("10.0.0.99", "recorder-3", "recorder-3")
     names["recorder-3"] = "10.0.0.99"
     assert len(room.wait_for("answer", answered + 1)[-1]["holders"]) == 3
 
