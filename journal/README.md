@@ -20,6 +20,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Twice as few bytes, or twice as quick to a moment](twice-the-peers.md)
 - [Shortening the first build](build-time.md)
 - [Where the time went at 0.3.0, on 100 and 1,000 machines](where-time-goes-0.3.0.md)
+- [The rebuilt fleet on 100 machines](fleet-on-100-machines.md)
 
 ## Capture
 

@@ -13,6 +13,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr unsigned kReadingsForEachList = 5;  // The kernel takes milliseconds to list connections.
+
 bool is_own_core(size_t core) {
   static const cpu_set_t cores = [] {
     cpu_set_t own;
@@ -101,7 +103,8 @@ MachineUse::Ticks MachineUse::count(Tally& tally, double now_s) {
   for (const auto& [use, ticks] : used) tally.add(use, ticks);
   tally.sample("packets_per_s", grown("packets") / took_s);
   tally.sample("sent_mb_per_s", grown("sent") / took_s / 1e6);
-  tally.sample("connections", static_cast<double>(connection_count()));
+  if (readings_++ % kReadingsForEachList == 0) connections_ = Connections().count_at(ip_);
+  tally.sample("connections", static_cast<double>(connections_));
   return used;
 }
 

@@ -35,6 +35,8 @@ class MachineUse {
   std::map<pid_t, Known> processes_;
   Ticks totals_;
   double counted_s_ = 0;
+  unsigned readings_ = 0;
+  size_t connections_ = 0;
 };
 
 // For each key of `machines`: the percentages of kCoreUses, and the spreads.

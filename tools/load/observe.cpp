@@ -5,6 +5,7 @@
 #include <netdb.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
 #include <ctime>
 #include <fstream>
@@ -138,13 +139,9 @@ Traffic traffic_of(const std::string& ip) {
   return {column[8], column[1] + column[9]};
 }
 
-uint64_t connection_count() {
-  std::ifstream in("/proc/self/net/sockstat");
-  std::string word;
-  while (in >> word && word != "TCP:") continue;
-  uint64_t count = 0;
-  in >> word >> count;
-  return count;
+size_t Connections::count_at(const std::string& ip) const {
+  return std::ranges::count_if(by_socket_,
+                               [&](const auto& socket) { return socket.second.local.ip == ip; });
 }
 
 Connections::Connections() {

@@ -31,8 +31,6 @@ struct Traffic {
 };
 // Of the network device through which this machine has the address `ip`.
 Traffic traffic_of(const std::string& ip);
-// This machine's TCP sockets that are in use.
-uint64_t connection_count();
 
 struct Endpoint {
   std::string ip;
@@ -50,6 +48,7 @@ class Connections {
  public:
   Connections();
   std::vector<Connection> of(const std::vector<pid_t>& pids) const;
+  size_t count_at(const std::string& ip) const;
 
  private:
   std::map<std::string, Connection> by_socket_;
