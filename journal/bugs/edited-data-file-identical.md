@@ -13,8 +13,8 @@ The link of a server, or of any of its libraries and modules, notes its assets. 
 To copy them in at the first link was dropped: `make` does not know that the program depends on them, so an edit would again have gone untried, and a recorded server would have read an older file than a plain one.
 To compare the recorded bytes with the file on the user's disk was dropped too. A relative path names nothing on another machine, and the verdict would have depended on the working folder.
 
-**What stays.** A file is an asset only by the very path that the server opens. A verdict from a cached world names only the files of set-up and of the window.
+**What stays.** A file is an asset only by the very path that the server opens. A verdict that plays no earlier step names only the files of set-up and of the window. For a server it says that there may be more.
 
 **Cost.** A patch fetches set-up's readings, even if it differs in the window.
 
-**Test.** `tests/e2e/servers/test_data_files.py`. All five were seen to fail without the fix.
+**Test.** `tests/e2e/servers/test_data_files.py`. They were seen to fail without the fix.

@@ -191,7 +191,6 @@ export interface Report {
   carried_over: string[];
   started_afresh: string[];
   not_compared?: string[];
-  recorded_files?: string[];
 }
 
 export interface Recorder {

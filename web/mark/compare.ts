@@ -163,13 +163,6 @@ function explanation(report: Report): Child[] {
   return [say("warn", `The patch changes no value and no message in ${steps}`, since)];
 }
 
-function filesNote({ recorded_files: files = [] }: Report): string[] {
-  const MOST_NAMED = 5;
-  const named =
-    files.slice(0, MOST_NAMED).join(", ") + (files.length > MOST_NAMED ? " and more" : "");
-  return named ? [`Files came from the recording, so no edit to one was tried: ${named}.`] : [];
-}
-
 export function differencePanel(scene: Scene, report: Report): HTMLElement {
   const { verdict, proof, cut_short: cut } = report;
   const difference = differenceIn(report);
@@ -190,7 +183,7 @@ export function differencePanel(scene: Scene, report: Report): HTMLElement {
     ...report.started_afresh.map((name) => `Started afresh: ${name}`),
     ...report.carried_over.map((note) => `Carried over: ${note}`),
     ...(report.not_compared ?? []).map((part) => `Not compared: ${part}`),
-    ...filesNote(report),
+    ...report.text.split("\n").filter((line) => line.startsWith("Files came from the recording")),
   ];
   const headline = proof?.verdict ?? verdict;
   const heading = [

@@ -98,8 +98,8 @@ void Case::judge(Json new_report) {
   }
   if (is_patched && !is_a_proof && outcome != kError && outcome != kInconclusive)
     summary += limit_of(report, summary);
-  if (outcome == kPassed && !report.value("recorded_files", Json::array()).empty())
-    summary += " Files came from the recording, so no edit to one was tried.";
+  if (outcome == kPassed && text.find(kFilesNotice) != std::string::npos)
+    summary += fmt::format(" {}.", kFilesNotice);
 }
 
 std::string_view name_of(Case::Outcome outcome) {

@@ -157,7 +157,7 @@ Report confirm(Recording& recording, const Trial& trial, PatchRun window, StageT
   if (bears_out(own, report)) {
     report.is_confirmed = true;
     report.untried.reset();
-    report.recorded_files.add(own.recorded_files);
+    report.recorded_files = own.recorded_files;
     return std::move(report);
   }
   own.from_step_0 = "the recorded world alone cannot show what the patch does.";

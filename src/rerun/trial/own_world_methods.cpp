@@ -167,7 +167,7 @@ std::optional<PatchedStart> start_from_step_0(Occasion& occasion) {
   if (std::optional<Reached> reached = reach(occasion.recorded, all.last, both_steps, occasion)) {
     if (const auto cache = cache_for(occasion, reached->serves)) cache->keep(reached->snapshot);
     start = occasion.start(Method::kFromStep0, occasion.recorded, std::move(reached->snapshot));
-    start.recorded_files = std::move(reached->files);
+    start.earlier_files = std::move(reached->files);
   }
   return start;
 }

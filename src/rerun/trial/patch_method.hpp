@@ -23,7 +23,7 @@ struct PatchedStart {
   // A graft that opens a room of its own. The same hash then means the same world.
   bool has_recorded_addresses = false;
   bool changes_only_scripts = false;
-  RecordedFiles recorded_files;  // That the patch read on its way here.
+  std::optional<RecordedFiles> earlier_files;  // If the patch has just played its way here.
 
   // Whether the original must play too, since the log does not say in which step it decodes what.
   bool decodes_inputs() const;

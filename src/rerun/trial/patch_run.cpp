@@ -1,6 +1,7 @@
 #include "rerun/trial/patch_run.hpp"
 
 #include "base/text.hpp"
+#include "game/server/config.hpp"
 #include "rerun/trial/busy_threads.hpp"
 #include "rerun/trial/instruction_doubts.hpp"
 #include "rerun/trial/intervals.hpp"
@@ -37,6 +38,10 @@ void describe_start(const Occasion& occasion, PatchRun& run) {
                     printable(import.name)));
   }
   report.started_afresh = start.started_afresh;
+  // Nearly every server loads files as it plays, and few libraries do.
+  report.recorded_files.set_may_be_more(
+      report.steps.first != Step(0) && !start.earlier_files &&
+      server_wire::Config::is_a_servers(occasion.recording.session().config()));
   if (start.method != Method::kFromStep0) {
     const Step opened(occasion.recording.session().first_step());
     if (report.steps.first > opened) report.untried = {opened + 1, report.steps.first};
@@ -60,7 +65,7 @@ Report play(const Occasion& occasion, const PatchedStart& start) {
   trial.steps.first = start.patched.step;
   InstructionDoubts instructions;
   const PatchedStep note = [&](const Replay& patched) { instructions.note(patched); };
-  RecordedFiles files = start.recorded_files;
+  RecordedFiles files = start.earlier_files.value_or(RecordedFiles());
   files.note(occasion.recording.set_up_readings());
   PatchedStart later = start;
   if (can_play_intervals(occasion, start)) {

@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <fmt/ranges.h>
 
-#include <ranges>
-
 #include "base/readings.hpp"
 #include "base/text.hpp"
 
@@ -51,13 +49,17 @@ std::vector<std::string> RecordedFiles::names() const {
 }
 
 std::string RecordedFiles::line() const {
-  const std::vector<std::string> all = names();
+  std::vector<std::string> all = names();
+  if (all.size() > kMostInALine) {
+    all.resize(kMostInALine);
+    all.emplace_back("and more");
+  } else if (may_be_more_) {
+    all.emplace_back(all.empty() ? "any that earlier steps read"
+                                 : "and any that earlier steps read");
+  }
   if (all.empty()) return "";
-  return fmt::format(
-      "Files came from the recording, so no edit to one was tried: {}{}. To try an edit, make that "
-      "file an asset of the patch.\n",
-      fmt::join(all | std::views::take(kMostInALine), ", "),
-      all.size() > kMostInALine ? " and more" : "");
+  return fmt::format("{}: {}. To try an edit, make that file an asset of the patch.\n",
+                     kFilesNotice, fmt::join(all, ", "));
 }
 
 }  // namespace tickrec::rerun

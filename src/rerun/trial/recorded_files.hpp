@@ -8,12 +8,17 @@
 
 namespace tickrec::rerun {
 
+constexpr std::string_view kFilesNotice =
+    "Files came from the recording, so no edit to one was tried";
+
 // Rule 48: the files that a patch was given as the live room had found them. It names the first
 // thousand that it meets, and no device or file of the kernel's.
 class RecordedFiles {
  public:
   void note(BytesView packed_readings);
   void add(const RecordedFiles& other);
+  // Whether steps that were not played may have read others.
+  void set_may_be_more(bool may_be_more) { may_be_more_ = may_be_more; }
 
   // Safe for a terminal. Those that the room read come before those that it did not find.
   std::vector<std::string> names() const;
@@ -25,6 +30,7 @@ class RecordedFiles {
 
   Paths read_;
   Paths missing_;
+  bool may_be_more_ = false;
 };
 
 }  // namespace tickrec::rerun

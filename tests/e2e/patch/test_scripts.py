@@ -682,5 +682,5 @@ def test_but_a_harmless_edit_does_not_differ_by_such_a_table(shop):
     script = RULES % ("""local set = {a = 1, b = 1, c = 1}
         for i = 1, 9 do set[{ id = i }] = 1 end""", """state.x = ""
         for key in pairs(set) do state.x = state.x .. (key.id or key) end --[[more]]""")
-    report = try_edit(shop, script, "--[[more]]", "if n < 0 then error('a new text') end", steps=900)
-    assert report["verdict"] != "differs"
+    harmless = "--[[more]]", "if n < 0 then error('a new text') end"
+    assert try_edit(shop, script, *harmless, steps=900)["verdict"] != "differs"

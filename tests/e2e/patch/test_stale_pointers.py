@@ -48,7 +48,7 @@ def test_it_makes_no_harmless_patch_differ_and_hides_no_difference(shop, stale, 
         game_of(stale, live, *PATCHES[patch], "/* more */", "hp += n == 15;"))
     rerun = "rerun", shop.play(game, 20), "--build"
     report = shop.json(*rerun, harmless, code=None)
-    assert report["verdict"] == ("inconclusive" if patch == "reorders_live" else "equivalent"), report
+    assert report["verdict"] == ("inconclusive" if patch == "reorders_live" else "equivalent")
     assert shop.json(*rerun, harmful, code=None)["first_difference"]["step"] == 15
 
 

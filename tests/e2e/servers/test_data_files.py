@@ -56,6 +56,13 @@ def test_a_report_names_the_files_that_came_from_the_recording(servers, data):
     assert patched_values(servers, case[0], program)["damage"] == "9999"
 
 
+def test_so_it_does_if_only_steps_that_were_not_played_have_read_one(servers, data):
+    source = edited(SERVER, 'load("data/damage.cfg", &damage);', "")
+    program = servers.build_text("server.c", source)
+    report = servers.tickrec("rerun", record(servers, program), "--build", program, "--from", 20)
+    assert f"{NOTICE}: any that earlier steps read." in report.stdout
+
+
 def test_an_edit_to_an_asset_is_tried_with_no_new_build(servers, data):
     (data / "gravity.cfg").write_text("1")
     program = servers.build_text("server.c", SERVER, "--tickrec-assets=data")
@@ -67,6 +74,14 @@ def test_an_edit_to_an_asset_is_tried_with_no_new_build(servers, data):
 
 
 def test_so_is_a_new_file_among_the_assets(servers, data):
+    program = servers.build_text("server.c", SERVER, "--tickrec-assets=data")
+    file = record(servers, program)
+    (data / "gravity.cfg").write_text("2")
+    assert patched_values(servers, file, program)["gravity"] == "2"
+
+
+def test_and_the_first_file_of_a_folder(servers, data):
+    (data / "damage.cfg").unlink()
     program = servers.build_text("server.c", SERVER, "--tickrec-assets=data")
     file = record(servers, program)
     (data / "gravity.cfg").write_text("2")

@@ -44,16 +44,18 @@ def shows_values(browser, original, patched):
 
 def test_the_offered_blame_gives_the_pages_answer(cluster, browser, builds):
     mark = mark_in(cluster, builds[0], 1200)
-    open_mark(cluster, browser, mark, f"?build={sent(cluster, mark, builds[1])}&step=1100&path=health")
+    build = sent(cluster, mark, builds[1])
+    open_mark(cluster, browser, mark, f"?build={build}&step=1100&path=health")
     browser.click(".blame:not([hidden]) > button")
     browser.expect(".blame .change", "Step 1050: 901 → 891")
     browser.driver.execute_script("""
         const real = fetch;
-        window.fetch = (url, init) =>
-            url.includes("/blame") ? Promise.resolve(new Response("", {status: 400})) : real(url, init);""")
+        window.fetch = (url, init) => url.includes("/blame")
+            ? Promise.resolve(new Response("", {status: 400})) : real(url, init);""")
     browser.press("b")
     browser.expect(".blame .command", "--build")
-    _, *words = browser.texts(".blame .command code")[-1].replace("PATCHED.so", str(builds[1])).split()
+    command = browser.texts(".blame .command code")[-1]
+    _, *words = command.replace("PATCHED.so", str(builds[1])).split()
     assert cluster.tickrec(*words).stdout.startswith("step 1050: 901 -> 891")
 
 
@@ -99,11 +101,18 @@ def test_a_move_to_another_stretch_does_not_drop_a_running_comparison(cluster, b
 
 
 def test_a_first_difference_that_the_mark_does_not_hold_is_said_to_be_so(cluster, browser, builds):
-    mark = mark_in(cluster, builds[0], 22_000)
-    open_mark(cluster, browser, mark, f"?build={sent(cluster, mark, builds[1])}")
+    open_mark(cluster, browser, mark_in(cluster, builds[0], 1200))
+    shows_step(browser, 1200)
+    # A late mark holds no steps before its base. A room that is this quick may outrun its bases.
+    browser.driver.execute_script("""
+        const real = fetch;
+        window.fetch = async (url, init) => {
+            const answer = await real(url, init);
+            if (!url.includes("/timeline")) return answer;
+            const runnable = {first: 600, last: 1200};
+            return new Response(JSON.stringify({...await answer.json(), runnable}));
+        };""")
+    browser.find("input[type=file]").send_keys(str(builds[1]))
     browser.expect(".difference h2", "step 50")
-    banners = browser.texts(".mark-head .banner")
-    if not banners:  # The room outran its bases, so the mark holds the session's start.
-        return shows_step(browser, 50)
-    assert "This mark has no step 50" in banners[0]
-    shows_step(browser, 22_000)
+    assert "This mark has no step 50" in "".join(browser.texts(".mark-head .banner"))
+    shows_step(browser, 1200)
