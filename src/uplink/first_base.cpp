@@ -82,6 +82,7 @@ void FirstBase::offer() {
 os::Task<> FirstBase::run() {
   bool is_proving = false;
   bool is_making = false;
+  bool has_warned = false;
   while (state_ == State::kWithheld && !object_sender_.has_recipe_failed()) {
     const bool may_stay_away = !session_.recipe.is_pressed && (session_.ended || are_rooms_short_);
     if (may_stay_away && session_.ended && is_proven()) co_return;
@@ -90,6 +91,8 @@ os::Task<> FirstBase::run() {
       if (!std::exchange(is_proving, true)) tasks_.spawn(prove());
     } else if (has_build_ && history_.latest(Piece::BASE, Step()) != nullptr) {
       if (!std::exchange(is_making, true)) tasks_.spawn(have_keys_made());
+    } else if (has_build_ && session_.recipe.is_pressed) {
+      if (!std::exchange(has_warned, true)) tasks_.spawn(warn_of_press());
     }
     co_await history_.grew().wait_until(session_.opened + protocol::kYouth);
   }
@@ -126,6 +129,15 @@ os::Task<bool> FirstBase::have_recipe_tried(bool build_will_do) {
   *request.mutable_session() = session_.info;
   request.set_build_will_do(build_will_do);
   return object_sender_.remake(recorder_.address(), std::move(request), kTimeForTrial);
+}
+
+// The worker then makes and packs the world while the room is still packing its own.
+os::Task<> FirstBase::warn_of_press() {
+  protocol::Remake request;
+  *request.mutable_session() = session_.info;
+  request.set_is_awaited(true);
+  request.set_gets_ready(true);
+  co_await object_sender_.remake(recorder_.address(), std::move(request), kTimeForTrial);
 }
 
 // Whatever comes of it, the stream then sends what is still missing.

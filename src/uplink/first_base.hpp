@@ -38,6 +38,7 @@ class FirstBase {
   os::Task<> run();
   os::Task<> prove();
   os::Task<bool> have_recipe_tried(bool build_will_do);
+  os::Task<> warn_of_press();
   os::Task<> have_keys_made();
 
   LiveSession& session_;

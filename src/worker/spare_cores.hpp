@@ -13,7 +13,6 @@ class SpareCores {
   // Call it about once a second. It is an average of the last few calls.
   void measure();
   double count() const { return count_; }
-  bool are_scarce() const;
 
  private:
   struct Reading {

@@ -61,18 +61,15 @@ os::Task<> Worker::keep_measuring() {
   for (;;) {
     co_await os::sleep(host_.loop, 1s);
     spare_cores_.measure();
-    set_priority();
+    set_priority();  // Linux may have refused the last change, as one too many in a second.
   }
 }
 
-// At the least priority a step waits 0.03 ms for it, and at its own 0.17 ms. But on a machine with
-// no spare time, such as a desk that compiles, a re-run would then hardly move. And an
-// acknowledgement that waits for a world must wait no longer than it would for a recorder.
+// An acknowledgement that waits for a world must wait no longer than it would for a recorder. Any
+// lower than its usual priority, a worker on a full core takes a second even to hear that it is
+// awaited (journal/recipes.md).
 void Worker::set_priority() {
-  constexpr int kLeastPriority = 19;
-  const int wanted = world_maker_.is_awaited()   ? kNicenessBesideSteps
-                     : spare_cores_.are_scarce() ? kNicenessOfSpareTime
-                                                 : kLeastPriority;
+  const int wanted = world_maker_.is_awaited() ? kNicenessBesideSteps : kNicenessOfSpareTime;
   if (wanted != niceness_ && set_session_niceness(wanted)) niceness_ = wanted;
 }
 

@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <thread>
 
 #include "format/build.hpp"
@@ -50,6 +51,11 @@ os::Task<> on_a_thread(os::RealHost& real, MakeChunks::Urgency urgency,
   if (failure) std::rethrow_exception(failure);
 }
 
+Bytes key_of(const rerun::WorldFile& world, size_t chunk) {
+  const std::span<char> bytes = format::chunk_of(world.bytes(), chunk);
+  return format::compress({bytes.data(), bytes.size()});
+}
+
 }  // namespace
 
 struct WorldMaker::World {
@@ -59,6 +65,8 @@ struct WorldMaker::World {
   std::string failure;                     // The game's own.
   std::optional<Error> error;              // Any other.
   bool has_ended = false;                  // Its making.
+  std::vector<Bytes> keys;                 // Of its first chunks, packed before any was asked for.
+  std::atomic<bool> is_asked_for = false;
   os::Time kept_until;
   os::Signal changed;
 };
@@ -81,9 +89,11 @@ os::Task<MakeChunks::Reply> WorldMaker::answer(MakeChunks request) {
   const Key key(SessionId(request.session().id()), request.urgency());
   const bool wants_any = request.wants_hash() || !request.chunks().empty();
   MakeChunks::Reply reply;
-  if (!wants_any && !worlds_.contains(key)) co_return reply;
+  if (request.gets_ready()) find_or_start(key, request);
+  if (request.gets_ready() || (!wants_any && !worlds_.contains(key))) co_return reply;
 
   const std::shared_ptr<World> world = find_or_start(key, request);
+  world->is_asked_for = true;
   while (!world->has_ended) co_await world->changed.wait();
   const std::shared_ptr<const rerun::WorldFile> file = world->file;
   world->kept_until = real_.loop().now() + (request.is_last() || !file ? 0s : kKeptFor);
@@ -94,10 +104,8 @@ os::Task<MakeChunks::Reply> WorldMaker::answer(MakeChunks request) {
   const std::function<void()> pack = [&] {
     if (request.wants_hash())
       reply.set_hash(static_cast<uint64_t>(capture::hash_from_scratch(file->bytes())));
-    for (const uint32_t chunk : request.chunks()) {
-      const std::span<char> bytes = format::chunk_of(file->bytes(), chunk);
-      reply.add_keys(format::compress({bytes.data(), bytes.size()}));
-    }
+    for (const uint32_t chunk : request.chunks())
+      reply.add_keys(chunk < world->keys.size() ? world->keys[chunk] : key_of(*file, chunk));
   };
   co_await on_a_thread(real_, request.urgency(), pack);
   co_return reply;
@@ -154,11 +162,13 @@ os::Task<> WorldMaker::make(World& world, const MakeChunks& request) {
       return;
     }
     file->follow_size();
-    if (file->bytes().size() == session.world_bytes()) {
-      world.file = file;
-    } else {
+    if (file->bytes().size() != session.world_bytes()) {
       world.failure = "its world has another size";
+      return;
     }
+    world.file = file;
+    while (!world.is_asked_for && world.keys.size() < format::chunk_count(session.world_bytes()))
+      world.keys.push_back(key_of(*file, world.keys.size()));
   };
   co_await on_a_thread(real_, request.urgency(), create);
 }

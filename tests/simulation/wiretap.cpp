@@ -56,6 +56,7 @@ void Wiretap::on(const Call& /*call*/, const Store& store, const Store::Reply& /
 }
 
 void Wiretap::on(const Call& /*call*/, const Remake& remake, const Remake::Reply& reply) {
+  if (remake.gets_ready()) return;
   if (reply.differs()) return referee_.reach("a recipe made another world");
   if (remake.keys().empty()) return referee_.reach("a recipe worked");
   referee_.reach(remake.is_awaited() ? "keys were made for a press"

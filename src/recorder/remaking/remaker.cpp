@@ -86,9 +86,9 @@ void Remaker::note_stream(const protocol::Store& request) {
 
 os::Task<Remake::Reply> Remaker::answer(protocol::Caller caller, Remake request) {
   check(caller, request);
-  const Urgency urgency = request.keys().empty() ? MakeChunks::USUAL
-                          : request.is_awaited() ? MakeChunks::AWAITED
-                                                 : MakeChunks::IDLE_TIME;
+  const Urgency urgency = request.is_awaited()     ? MakeChunks::AWAITED
+                          : request.keys().empty() ? MakeChunks::USUAL
+                                                   : MakeChunks::IDLE_TIME;
   if (urgency == MakeChunks::AWAITED &&
       lines_[urgency].size() >= kMostAwaitedPerLane * worker_.lanes())
     fail(Cause::kUnavailable, "{}", Turn::kTooBusy);
@@ -99,6 +99,12 @@ os::Task<Remake::Reply> Remaker::answer(protocol::Caller caller, Remake request)
   Remake::Reply reply;
   if (build_does()) co_return reply;
   Job job{request.session(), urgency, caller.gives_up};
+  if (request.gets_ready()) {
+    MakeChunks warning = order(job);
+    warning.set_gets_ready(true);
+    co_await worker_.call(std::move(warning));
+    co_return reply;
+  }
   const Turn turn(*this, job);
   co_await turn.wait();
   if (!request.keys().empty()) {
