@@ -14,28 +14,62 @@ using format::Piece;
 constexpr os::Duration kTimeForRecipe = 3s;
 // A worker takes a tenth of a second for each, and the rooms of a crowd stand in line.
 constexpr os::Duration kTimeForTrial = 8s;
+// For the recorders' first replies.
+constexpr os::Duration kTimeToFlow = 1s;
+// What an ended room has not sent by then goes to the disk, which takes the base.
+constexpr os::Duration kTimeToEnd = 2s;
 
 bool is_first_base(const Entry& entry) {
   return entry.kind() == Piece::BASE && entry.steps().first == Step();
 }
 
+// A waypoint or a second base would name the first one's keys.
+bool is_young(const LiveSession& session, const History& history) {
+  const uint64_t seconds =
+      std::min<uint64_t>({protocol::kYouth / 1s, session.options.waypoint_interval_s,
+                          session.options.base_interval_s / 2});
+  return session.now() < session.opened + protocol::kYouth &&
+         !history.has_logged(Step(session.steps_in(seconds)));
+}
+
+// A usual world compresses 2:1.
+bool may_do_without_base(const LiveSession& session, const History& history,
+                         const protocol::ObjectSender& object_sender) {
+  return format::may_be_only_a_recipe(session.info) && is_young(session, history) &&
+         object_sender.would_have_made(session.info, session.info.world_bytes() / 2);
+}
+
 }  // namespace
+
+FirstPacking::FirstPacking(LiveSession& session, History& history,
+                           const protocol::ObjectSender& object_sender)
+    : session_(session), history_(history) {
+  if (history.latest(Piece::BASE) != nullptr ||
+      !may_do_without_base(session, history, object_sender))
+    return;
+  session.recipe.is_base_put_off = true;
+  session.room.put_off_base(true);
+}
+
+void FirstPacking::poll(bool are_streams_flowing) {
+  if (!session_.recipe.is_base_put_off) return;
+  const os::Time now = session_.now();
+  has_flowed_ = has_flowed_ || are_streams_flowing;
+  if (session_.ended) ended_at_ = std::min(ended_at_, now);
+  const bool is_starting = !has_flowed_ && !session_.ended && now < session_.opened + kTimeToFlow;
+  const std::optional<StepRange> log = history_.unbroken_log();
+  const bool has_gap = session_.room.last_dropped_step() || (log && log->first > Step());
+  if ((!are_streams_flowing && !is_starting) || has_gap || now - kTimeToEnd >= ended_at_)
+    session_.want_first_base();
+}
 
 FirstBase::FirstBase(LiveSession& session, History& history, protocol::ObjectSender& object_sender)
     : session_(session), history_(history), object_sender_(object_sender), tasks_(session.loop()) {
-  // A usual world compresses 2:1.
-  if (format::may_be_only_a_recipe(session.info) && is_young() &&
-      object_sender.would_have_made(session.info, session.info.world_bytes() / 2))
+  if (may_do_without_base(session, history, object_sender)) {
     state_ = State::kUnheard;
-}
-
-// A waypoint or a second base would name the first one's keys.
-bool FirstBase::is_young() const {
-  const uint64_t seconds =
-      std::min<uint64_t>({protocol::kYouth / 1s, session_.options.waypoint_interval_s,
-                          session_.options.base_interval_s / 2});
-  return session_.now() < session_.opened + protocol::kYouth &&
-         !history_.has_logged(Step(session_.steps_in(seconds)));
+  } else {
+    session.want_first_base();
+  }
 }
 
 bool FirstBase::withholds(const Entry& entry) const {
@@ -76,6 +110,7 @@ void FirstBase::add_recipe() {
 
 void FirstBase::offer() {
   state_ = State::kOffered;
+  session_.want_first_base();
   history_.grew().notify();
 }
 
@@ -86,7 +121,8 @@ os::Task<> FirstBase::run() {
   while (state_ == State::kWithheld && !object_sender_.has_recipe_failed()) {
     const bool may_stay_away = !session_.recipe.is_pressed && (session_.ended || are_rooms_short_);
     if (may_stay_away && session_.ended && is_proven()) co_return;
-    if (!is_young() || (session_.ended && !may_stay_away)) break;
+    if (!is_young(session_, history_) || (session_.ended && !may_stay_away)) break;
+    if (!may_stay_away) session_.want_first_base();
     if (may_stay_away) {
       if (!std::exchange(is_proving, true)) tasks_.spawn(prove());
     } else if (has_build_ && history_.latest(Piece::BASE, Step()) != nullptr) {

@@ -32,7 +32,6 @@ class FirstBase {
   enum class State : uint8_t { kUnheard, kWithheld, kOffered };
 
   bool is_proven() const { return has_worked_here_ && session_.recipe.has_worked; }
-  bool is_young() const;
   void add_recipe();
   void offer();
   os::Task<> run();
@@ -51,6 +50,21 @@ class FirstBase {
   bool has_recipe_ = false;
   bool has_worked_here_ = false;
   os::Scope tasks_;
+};
+
+// Packing a first base is most of what a short room costs. This puts it off for as long as every
+// stream's FirstBase does without it, and all is well.
+class FirstPacking {
+ public:
+  FirstPacking(LiveSession& session, History& history, const protocol::ObjectSender& object_sender);
+
+  void poll(bool are_streams_flowing);
+
+ private:
+  LiveSession& session_;
+  History& history_;
+  bool has_flowed_ = false;
+  os::Time ended_at_ = os::kNever;
 };
 
 }  // namespace tickrec::uplink

@@ -154,10 +154,12 @@ TEST(FirstBase, OfAnUnmarkedShortRoomIsMadeOnlyForAReader) {
   YoungRoom rig;
   rig.let_other_rooms_end_young();
   rig.start_uplink();
+  rig.universe.run_for(1200ms);  // Its streams catch up before they have any log.
   rig.play(5s);
   EXPECT_TRUE(rig.end());
   EXPECT_LT(rig.bytes_sent, kFewBytes);
   EXPECT_EQ(rig.keys_made(), 0);
+  EXPECT_EQ(rig.room.checkpoints_packed, 0);
   for (const FakeWorker* worker : rig.workers) EXPECT_EQ(worker->worlds_hashed, 1);
   for (const os::Address& recorder : rig.options.recorders) {
     rig.recorders.erase(recorder);
@@ -195,6 +197,29 @@ TEST(FirstBase, IsSentAtTheEndUnlessItsRecipeHasWorked) {
     for (const os::Address& recorder : rig.options.recorders)
       EXPECT_EQ(rig.steps_to_rerun(recorder), rig.room.step().number() + 1);
   }
+}
+
+TEST(FirstBase, IsPackedAsSoonAsItsRecordersAreOutOfReach) {
+  YoungRoom rig;
+  rig.let_other_rooms_end_young();
+  rig.start_uplink();
+  rig.play(3s);
+  EXPECT_FALSE(rig.room.base_confirmed);
+  rig.recorders.erase("r0:1");
+  rig.play(2s);
+  EXPECT_TRUE(rig.room.base_confirmed);
+}
+
+TEST(FirstBase, IsPackedAfterAGapSoThatAnotherCanFollow) {
+  YoungRoom rig;
+  rig.let_other_rooms_end_young();
+  rig.start_uplink();
+  rig.play(3s);
+  rig.room.lose_next_record();
+  rig.play(5s);
+  EXPECT_TRUE(rig.end());
+  rig.expect_rerun(rig.pieces_on({"r0:1"}), {rig.room.step() - 10, rig.room.step()}, {"r0:1"});
+  rig.expect_rerun(rig.pieces_on({"r0:1"}), {Step(), Step(20)}, {"r0:1"});
 }
 
 TEST(FirstBase, WaitsNoLongerThanItsRoomIsYoung) {

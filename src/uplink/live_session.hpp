@@ -1,5 +1,8 @@
 #pragma once
 
+#include <memory>
+#include <utility>
+
 #include "format/records.hpp"
 #include "os/host.hpp"
 #include "sdk/shared_memory/room_feed.hpp"
@@ -20,10 +23,14 @@ struct LiveSession {
 
   // What this uplink has learnt of the session's recipe. See FirstBase.
   struct Recipe {
-    bool is_pressed = false;    // A mark needs the first base anyway.
-    bool has_worked = false;    // On another machine.
-    std::weak_ptr<bool> trial;  // While a recorder is finding that out.
+    bool is_pressed = false;       // A mark needs the first base anyway.
+    bool has_worked = false;       // On another machine.
+    std::weak_ptr<bool> trial;     // While a recorder is finding that out.
+    bool is_base_put_off = false;  // It is not even being packed.
   } recipe;
+  void want_first_base() {
+    if (std::exchange(recipe.is_base_put_off, false)) room.put_off_base(false);
+  }
   os::Time opened = host.loop.now();
 
   // In the spool of a copy that was made for a waiting press. Its room may live on, with an uplink

@@ -52,6 +52,7 @@ MarkJob::MarkJob(MarkContext& context, SpooledMark record)
       attempts_(session_, context.history, context.pool, context.streams, context.object_sender,
                 record_),
       started_(session_.now()) {
+  session_.want_first_base();
   if (!std::exchange(session_.recipe.is_pressed, true)) context.history.grew().notify();
   attempts_.save();
 }

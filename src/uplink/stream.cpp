@@ -88,7 +88,7 @@ os::Task<> Stream::run() {
     if (session_.ended && batch.complete && !reply->has_synced() && !drained())
       co_await history_.grew().wait_for(kSyncPollInterval);
     const os::Time heartbeat = session_.now() + kHeartbeat;
-    while (is_idle() && !troubled_ && session_.now() < heartbeat)
+    while (is_idle() && caught_up_ && !troubled_ && session_.now() < heartbeat)
       co_await history_.grew().wait_until(heartbeat);
   }
 }

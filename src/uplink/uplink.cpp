@@ -99,6 +99,7 @@ class Uplink::Parts {
         reporter_(open(session_, history_, load_build), history_) {
     if (const Entry* build = history_.latest(format::Piece::BUILD, session_.first_step()))
       object_sender_.let_keys_be_made({build->piece.bytes(), options.time_per_sent_byte});
+    first_packing_.emplace(session_, history_, object_sender_);
     task_.spawn(keep_polling());
     task_.spawn(claim_the_way(marks_, marker_));
     task_.spawn(give_way(marks_, marker_));
@@ -122,6 +123,7 @@ class Uplink::Parts {
       pool_.hurry();
       history_.grew().notify();
     }
+    first_packing_->poll(streams_.flowing());
     rescue_.poll();
     if (is_alive || unsent_.has_copy_of_end()) presence_.note_nothing_is_hidden();
     marks_.polled.notify();
@@ -147,7 +149,8 @@ class Uplink::Parts {
       if (unsent_.has_only_copy()) deadline = session_.now() + session_.options.linger;
       // The last report counts every screenshot, so it waits for them.
       if (clients_.drained()) reporter_.flush();
-      const bool is_idle = marker_.idle() && checkpoints_.idle();
+      const bool is_idle =
+          marker_.idle() && (checkpoints_.idle() || session_.recipe.is_base_put_off);
       const bool is_drained = clients_.drained() && streams_.drained();
       if (is_idle && is_drained && marker_.put_off().empty()) {
         rescue_.remove();
@@ -257,6 +260,7 @@ class Uplink::Parts {
   Marker marker_{marks_};
   UnsentKeeper unsent_{marks_, marker_, clients_, rescue_};
   Presence presence_{session_};
+  std::optional<FirstPacking> first_packing_;
   bool has_backlog_ = false;
   bool is_stopping_ = false;
   os::Signal backlog_found_{session_.loop()};

@@ -65,11 +65,12 @@ os::Task<> Worker::keep_measuring() {
   }
 }
 
-// An acknowledgement that waits for a world must wait no longer than it would for a recorder. Any
+// An acknowledgement that waits for a world must wait no longer than it would for its room. Any
 // lower than its usual priority, a worker on a full core takes a second even to hear that it is
 // awaited (journal/recipes.md).
 void Worker::set_priority() {
-  const int wanted = world_maker_.is_awaited() ? kNicenessBesideSteps : kNicenessOfSpareTime;
+  constexpr int kNicenessOfPress = 2;  // As its uplink has.
+  const int wanted = world_maker_.is_awaited() ? kNicenessOfPress : kNicenessOfSpareTime;
   if (wanted != niceness_ && set_session_niceness(wanted)) niceness_ = wanted;
 }
 

@@ -80,6 +80,7 @@ class FakeRoom::Feed : public shared_memory::RoomFeed {
   os::Task<format::Packed> pack(format::Piece::Kind kind, Step step,
                                 std::optional<format::Piece> earlier, ObjectStore store) override {
     if (std::ranges::count(checkpoints(), step) == 0) fail(Cause::kUnavailable, "it is too old");
+    while (is_base_put_off_) co_await base_wanted_.wait();
     ++room_.checkpoints_packed;
     format::Packed packed = format::pack(kind, {step, step}, room_.checkpoint(step));
     std::erase_if(packed.objects, [&](const format::Object& object) {
@@ -90,6 +91,10 @@ class FakeRoom::Feed : public shared_memory::RoomFeed {
     const os::Duration time = room_.packing_time.value_or(room_.scheduler_.random.up_to(50ms));
     co_await os::sleep(loop_, time);
     co_return packed;
+  }
+  void put_off_base(bool is_put_off) override {
+    is_base_put_off_ = is_put_off;
+    base_wanted_.notify();
   }
   void hurry_base() override { ++room_.bases_hurried; }
 
@@ -106,6 +111,8 @@ class FakeRoom::Feed : public shared_memory::RoomFeed {
   os::Loop& loop_;
   Step unread_;
   std::set<MarkId> offered_;
+  bool is_base_put_off_ = false;
+  os::Signal base_wanted_{loop_};
 };
 
 FakeRoom::FakeRoom(sim::Scheduler& scheduler, const SessionId& session, const std::string& map,

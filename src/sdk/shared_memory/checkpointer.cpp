@@ -44,6 +44,7 @@ Checkpointer::Checkpointer(Shared& shared, const SessionStart& start)
 
 // The first thread may be waiting for the second.
 Checkpointer::~Checkpointer() {
+  is_closing_ = true;
   thread_.request_stop();
   shared_.checkpoint_wanted.ring();
   thread_.join();
@@ -294,7 +295,8 @@ format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const E
   while (!is_urgent && next < hashes.size()) {
     if (base_hurried_.exchange(false))
       return submit({.task = std::packaged_task(finish)}, true).get();
-    if (capture::Clock::now() < base_paused_until_.load()) {
+    if (is_closing_) fail(Cause::kUnavailable, "nobody wants this base any more");
+    if (base_put_off_ || capture::Clock::now() < base_paused_until_.load()) {
       std::this_thread::sleep_for(kPausedLookInterval);
     } else {
       add_chunk(next++);

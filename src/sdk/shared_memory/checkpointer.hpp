@@ -29,6 +29,7 @@ class Checkpointer {
   void want_checkpoint();
   void hurry_base() { base_hurried_ = true; }
   void pause_base(capture::Duration time) { base_paused_until_ = capture::Clock::now() + time; }
+  void put_off_base(bool is_put_off) { base_put_off_ = is_put_off; }
 
   // As RoomFeed::read_first_world.
   bool read(Step step, const RoomFeed::TakeChunk& take);
@@ -92,6 +93,8 @@ class Checkpointer {
   std::atomic<Step> after_base_;           // The step after the newest spooled base, or zero.
   std::atomic<bool> lacks_pages_ = false;  // A job needed some that the mirror had let go.
   std::atomic<bool> base_hurried_ = false;
+  std::atomic<bool> base_put_off_ = false;
+  std::atomic<bool> is_closing_ = false;
   std::atomic<capture::Clock::time_point> base_paused_until_;
 
   mutable std::mutex mutex_;  // Held only to read or change the six below.

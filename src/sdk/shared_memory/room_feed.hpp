@@ -109,6 +109,9 @@ class RoomFeed {
   virtual void hurry_base() = 0;
   // A press elsewhere needs the processor, so a base that is not hurried rests for this long.
   virtual void pause_base(std::chrono::nanoseconds /*time*/) {}
+  // The first base may never be needed, so it rests until this is undone or it is hurried. A room
+  // that cannot step without it does not wait.
+  virtual void put_off_base(bool /*is_put_off*/) {}
 
   // ---- Clients ----
 

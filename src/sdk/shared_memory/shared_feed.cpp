@@ -194,6 +194,7 @@ class Feed final : public SharedFeed {
   }
   void hurry_base() override { checkpointer_.hurry_base(); }
   void pause_base(std::chrono::nanoseconds time) override { checkpointer_.pause_base(time); }
+  void put_off_base(bool is_put_off) override { checkpointer_.put_off_base(is_put_off); }
 
   std::string intake_address() const override { return Bytes(shared_.intake_address.get()); }
   void set_intake_address(std::string_view address) override {
