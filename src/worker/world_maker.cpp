@@ -26,6 +26,7 @@ using protocol::MakeChunks;
 constexpr os::Duration kKeptFor = 3s;
 // Recorders ask for fewer. This is for a machine that has many of them.
 constexpr size_t kMostWorlds = 32;
+constexpr size_t kMostSpareFiles = 2;
 constexpr int kMostChunks = 128;
 constexpr int kNicenessOfIdleTime = 9;
 
@@ -130,8 +131,25 @@ os::Task<> WorldMaker::keep(Key key, MakeChunks request) {
   world.kept_until = real_.loop().now() + kKeptFor;
   world.changed.notify();
   while (real_.loop().now() < world.kept_until) co_await world.changed.wait_until(world.kept_until);
+  if (world.file) spare_files_.push_back(world.file);
+  if (spare_files_.size() > kMostSpareFiles) spare_files_.pop_front();
   worlds_.erase(key);
   on_awaited_();
+  const os::Time until = real_.loop().now() + kKeptFor;
+  spare_until_ = until;
+  co_await os::sleep_until(real_.loop(), until);
+  if (spare_until_ == until) spare_files_.clear();
+}
+
+// Finding and freeing a world's memory takes twice as long as the reference game does to fill it.
+std::shared_ptr<rerun::WorldFile> WorldMaker::take_file(uint64_t world_bytes) {
+  const auto spare = std::ranges::find_if(spare_files_, [&](const auto& file) {
+    return file.use_count() == 1 && file->bytes().size() == world_bytes;
+  });
+  if (spare == spare_files_.end()) return std::make_shared<rerun::WorldFile>();
+  std::shared_ptr<rerun::WorldFile> file = std::move(*spare);
+  spare_files_.erase(spare);
+  return file;
 }
 
 os::Task<> WorldMaker::make(World& world, const MakeChunks& request) {
@@ -149,8 +167,8 @@ os::Task<> WorldMaker::make(World& world, const MakeChunks& request) {
     return objects.at(std::ranges::find(ids, id) - ids.begin()).content();
   };
 
+  const std::shared_ptr<rerun::WorldFile> file = take_file(session.world_bytes());
   const std::function<void()> create = [&] {
-    const auto file = std::make_shared<rerun::WorldFile>();
     std::promise<Bytes> library;
     library.set_value(format::unpack_build(build, format::DebugInfo::kWithout, content_of));
     std::future<Bytes> unpacked = library.get_future();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 
@@ -7,6 +8,7 @@
 #include "os/real_host.hpp"
 #include "os/scope.hpp"
 #include "protocol/remaking/remake.pb.h"
+#include "rerun/process/world_file.hpp"
 
 namespace tickrec::worker {
 
@@ -30,10 +32,13 @@ class WorldMaker {
   std::shared_ptr<World> find_or_start(const Key& key, const protocol::MakeChunks& request);
   os::Task<> keep(Key key, protocol::MakeChunks request);
   os::Task<> make(World& world, const protocol::MakeChunks& request);
+  std::shared_ptr<rerun::WorldFile> take_file(uint64_t world_bytes);
 
   os::RealHost& real_;
   std::function<void()> on_awaited_;
   std::map<Key, std::shared_ptr<World>> worlds_;
+  std::deque<std::shared_ptr<rerun::WorldFile>> spare_files_;  // A call may still be reading one.
+  os::Time spare_until_;
   os::Scope tasks_;
 };
 

@@ -234,6 +234,7 @@ std::vector<format::Object> FakeRoom::checkpoint(Step step) const {
     const std::vector<Bytes> parts = parts_at(step);
     return {parts.begin(), parts.end()};
   }
+  if (const auto known = packed_.find(step); known != packed_.end()) return known->second;
   const Bytes world = world_at(step);
   format::CheckpointWriter writer(step, world.size());
   for (size_t index = 0; index < format::chunk_count(world.size()); ++index) {
@@ -243,7 +244,7 @@ std::vector<format::Object> FakeRoom::checkpoint(Step step) const {
       hash += capture::hash_page(&world[page * capture::kPageBytes], page);
     writer.add(format::chunk_of(std::span(world), index), hash);
   }
-  return std::move(writer).finish(format::Piece::BASE).objects;
+  return packed_[step] = std::move(writer).finish(format::Piece::BASE).objects;
 }
 
 }  // namespace tickrec::simulation

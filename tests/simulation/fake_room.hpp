@@ -89,6 +89,7 @@ class FakeRoom {
   sim::Scheduler& scheduler_;
   Traits traits_;
   Bytes set_up_readings_;
+  mutable std::map<Step, std::vector<format::Object>> packed_;  // Only with a recipe.
   shared_memory::SessionStart start_;
   shared_memory::RoomState::Phase phase_ = shared_memory::RoomState::Phase::kRunning;
   int signal_ = 0;

@@ -23,8 +23,12 @@ void create_step_0(const format::SessionInfo& session, BytesView readings,
   Player maker({.start_timeout = 2s + 10 * std::chrono::microseconds(session.create_us()),
                 .may_write_file = true},
                file);
-  file->clear(session.world_bytes());
-  file->find_memory();
+  if (file->bytes().size() == session.world_bytes()) {
+    std::ranges::fill(file->bytes(), '\0');
+  } else {
+    file->clear(session.world_bytes());
+    file->find_memory();
+  }
   maker.load(library.get());
   maker.send_readings(readings);
   Order order;
