@@ -34,8 +34,6 @@ SpareCores::Reading SpareCores::read() {
   return reading;
 }
 
-bool SpareCores::are_scarce() const { return count_ < 0.2 * usable_cores(); }
-
 void SpareCores::measure() {
   const Reading now = read();
   if (now.all_s <= last_.all_s) return;
