@@ -39,5 +39,5 @@ if __name__ == "__main__":
     for report in sys.argv[1:]:
         for test in ElementTree.parse(report).iter("testcase"):
             measured[test.get("classname")] += float(test.get("time"))
-    TIMES.write_text(json.dumps({name: math.ceil(measured[name] + 0.01) for name in sorted(measured)},
-                                indent=0) + "\n")
+    whole_seconds = {name: int(measured[name]) + 1 for name in sorted(measured)}
+    TIMES.write_text(json.dumps(whole_seconds, indent=0) + "\n")
