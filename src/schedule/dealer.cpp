@@ -63,7 +63,7 @@ os::Task<Dealt> Dealer::run() {
     for (size_t play = 0; play < seats_.size() && !whole_play_; ++play) read_news(play);
     if (whole_play_ || course_.is_complete() || is_refused_) break;
     has_tried_all_ = false;
-    if (cover_all()) improve();
+    if (std::optional<Table> covered = cover_all()) improve(*covered);
     if (!has_hope()) break;
     const os::Duration age = host_.loop.now() - began_;
     co_await changed_.wait_for(std::clamp(age / kTicksInALifetime, kShortestTick, kLongestTick));
@@ -246,15 +246,17 @@ std::set<os::Address> Dealer::workers_where(const std::function<bool(const Hand&
 
 // ---- Dealing ----
 
-bool Dealer::cover_all() {
-  Table now = table();
-  for (size_t place = 0; place < course_.size(); ++place) {
+std::optional<Dealer::Table> Dealer::cover_all() {
+  for (;;) {
+    Table now = table();
+    size_t place = 0;
     const auto reaches = [&](const Runner& runner) { return now.can_reach(runner, place); };
-    if (course_.is_finished(place) || std::ranges::any_of(now.runners, reaches)) continue;
-    if (!cover(now, place)) return false;
-    now = table();
+    while (place < course_.size() &&
+           (course_.is_finished(place) || std::ranges::any_of(now.runners, reaches)))
+      ++place;
+    if (place == course_.size()) return now;
+    if (!cover(now, place)) return std::nullopt;
   }
-  return true;
 }
 
 // A silent worker keeps its play, and may yet answer first.
@@ -265,6 +267,9 @@ bool Dealer::cover(const Table& table, size_t uncovered) {
   has_tried_all_ = failures_[uncovered] + workers_where(has_lost_it).size() >= kMostFailures;
   if (has_tried_all_ || scout_.is_refreshing()) return false;
   const std::set<os::Address> lost = workers_where(&Hand::is_lost);
+  for (const WorkerLoad& worker : scout_.known()) {
+    if (course_.size() > 1 && !worker.plays_segments()) scout_.rule_out(worker.address());
+  }
   std::vector<WorkerLoad> workers = scout_.known(kFreshNews);
   std::erase_if(workers, [&](const WorkerLoad& worker) { return lost.contains(worker.address()); });
   if (workers.empty()) {
@@ -274,10 +279,7 @@ bool Dealer::cover(const Table& table, size_t uncovered) {
   }
   last_response_ = host_.loop.now();
 
-  // A worker of 0.3.0 can only play everything.
-  const bool can_skip = std::ranges::any_of(workers, &WorkerLoad::plays_segments);
-  const size_t first = can_skip ? table.start_for(uncovered) : 0;
-  if (first > 0) std::erase_if(workers, std::not_fn(&WorkerLoad::plays_segments));
+  const size_t first = table.start_for(uncovered);
   size_t end = uncovered + 1;
   const auto is_taken = [&](size_t place) {
     return course_.is_finished(place) ||
@@ -321,8 +323,7 @@ std::vector<WorkerLoad> Dealer::free_cores(std::vector<WorkerLoad> workers, size
   return cores;
 }
 
-void Dealer::improve() {
-  Table now = table();
+void Dealer::improve(Table& now) {
   // With one play allowed there is one segment, so that a second can only race or replace it.
   const size_t most_plays = std::max<size_t>(std::min(job_.most_plays, 2 * course_.size()), 2);
   const bool may_add = std::ranges::none_of(now.seats, &Seat::stays);
@@ -387,7 +388,7 @@ Dealer::Seat& Dealer::start(const WorkerLoad& worker, size_t first, size_t end, 
   while (limit < course_.size() && course_[limit].time_to_prepare == 0s) ++limit;
   Hand::Terms terms{.worker = worker,
                     .first = first,
-                    .end = worker.plays_segments() ? end : limit,
+                    .end = end,
                     .limit = limit,
                     .work = work_of(first, end),
                     .is_an_offer = is_an_offer,

@@ -45,10 +45,10 @@ class Dealer {
   Table table();
   std::set<os::Address> workers_where(const std::function<bool(const Hand&)>& is_so) const;
 
-  // False if some segment still has no play that can reach it.
-  bool cover_all();
+  // Nothing if some segment still has no play that can reach it.
+  std::optional<Table> cover_all();
   bool cover(const Table& table, size_t uncovered);
-  void improve();
+  void improve(Table& now);
   std::vector<WorkerLoad> free_cores(std::vector<WorkerLoad> workers, size_t most) const;
   void steer(const Table& table, const Plan& plan);
   Seat& start(const WorkerLoad& worker, size_t first, size_t end, bool is_an_offer);

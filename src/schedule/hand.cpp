@@ -135,7 +135,7 @@ void Hand::note(Progress progress) {
                                    0.0, std::max(took - had, 0.0));
   if (progress_.cores() > 0 && (seconds_run(before) == 0 || progress_.denied_us() == 0) &&
       before.state() != Progress::PLAYING)
-    speed_ = progress_.cores();
+    speed_ = std::min(progress_.cores(), 1.0F);
   // While it opens, the rest of the time went in fetching, which says nothing of its steps.
   const double wanted = before.state() == Progress::PLAYING ? took : had + denied;
   if (progress_.has_cpu_us() && took > 0 && had >= 0)

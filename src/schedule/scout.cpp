@@ -14,6 +14,8 @@ constexpr size_t kProbesInALook = 3;
 constexpr os::Duration kFirstPause = 150ms;
 constexpr os::Duration kLongestPause = 4s;
 constexpr double kAlmost = 0.8;
+// A gateway goes through all its workers to make one.
+constexpr os::Duration kLifeOfList = 2s;
 
 }  // namespace
 
@@ -75,8 +77,13 @@ void Scout::rule_out(const os::Address& worker) {
   ruled_out_.insert(worker);
 }
 
+void Scout::read_list() {
+  list_ = choice_.workers();
+  list_expires_ = host_.loop.now() + kLifeOfList;
+}
+
 std::vector<WorkerLoad> Scout::listed(const std::set<os::Address>& busy) const {
-  std::vector<WorkerLoad> workers = choice_.workers();
+  std::vector<WorkerLoad> workers = list_;
   std::erase_if(workers, [&](const WorkerLoad& worker) {
     return ruled_out_.contains(worker.address()) || busy.contains(worker.address());
   });
@@ -94,6 +101,7 @@ os::Task<bool> Scout::probe(std::vector<WorkerLoad> workers) {
 void Scout::find_any(const std::set<os::Address>& busy) {
   if (is_searching_ || host_.loop.now() < next_search_) return;
   is_searching_ = true;
+  read_list();
   probing_.spawn(probe_until_some_respond(listed(busy)));
 }
 
@@ -130,9 +138,10 @@ os::Task<> Scout::probe_again(std::vector<WorkerLoad> workers) {
 std::vector<WorkerLoad> Scout::prospects(const std::set<os::Address>& busy) {
   const os::Time now = host_.loop.now();
   if (is_searching_ || now < next_look_) return {};
+  if (now >= list_expires_) read_list();
   std::vector<WorkerLoad> workers = listed(busy);
   const auto avoided = [this](const WorkerLoad& worker) { return is_avoided(worker); };
-  if (!std::ranges::all_of(choice_.workers(), avoided)) std::erase_if(workers, avoided);
+  if (!std::ranges::all_of(list_, avoided)) std::erase_if(workers, avoided);
   const auto last_asked = [this](const WorkerLoad& worker) {
     const auto asked = asked_.find(worker.address());
     return asked != asked_.end() ? asked->second : os::Time::min();
@@ -142,7 +151,7 @@ std::vector<WorkerLoad> Scout::prospects(const std::set<os::Address>& busy) {
   if (workers.empty()) return {};
   std::ranges::shuffle(workers, host_.random);
   // Every caller wants the quickest. Once most of those are taken, the rest are the better bet.
-  const double quick = kAlmost * cores_of(std::ranges::max(choice_.workers(), {}, cores_of));
+  const double quick = kAlmost * cores_of(std::ranges::max(list_, {}, cores_of));
   int taken = 0;
   for (const News& news : news_) {
     if (cores_of(news.load) >= quick) taken += has_a_free_core(news.load) ? -1 : 1;

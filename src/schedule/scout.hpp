@@ -45,6 +45,7 @@ class Scout {
     os::Time heard;
   };
   bool is_avoided(const WorkerLoad& worker) const;
+  void read_list();
   std::vector<WorkerLoad> listed(const std::set<os::Address>& busy) const;
   void note(WorkerLoad worker, os::Time asked);
   os::Task<bool> probe(std::vector<WorkerLoad> workers);
@@ -58,6 +59,8 @@ class Scout {
   const Urgency urgency_;
   const Bytes digest_;
   os::Signal& changed_;
+  std::vector<WorkerLoad> list_;
+  os::Time list_expires_ = os::Time::min();
   std::vector<News> news_;
   std::map<os::Address, os::Time> asked_;  // When each was last probed.
   std::map<os::Address, double> shares_;

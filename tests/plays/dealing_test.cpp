@@ -287,6 +287,36 @@ TEST_F(Dealing, LostLateAndRepeatedMessagesCostOnlyTime) {
   }
 }
 
+// Workers freeze and starve, points fail, and the caller is paused, all at random.
+TEST_F(Dealing, AnyMixOfFaultsGivesTheRightAnswerOrNone) {
+  sim::SeededRandom& random = universe.random();
+  start_several(8);
+  meddle = [&](size_t first, size_t, PlayedSegment* played) {
+    if (first > 0 && played != nullptr && random.chance(0.05)) played->set_entry_hash("another");
+    return first == 0 || !random.chance(0.1);
+  };
+  int answered = 0;
+  for (int round = 0; round < 300; ++round, outcome.reset()) {
+    begin(random.up_to(2s));
+    for (int faults = 0;
+         !universe.run_until([this] { return outcome.has_value(); }, random.up_to(1s));) {
+      asker.resume();
+      const std::string name = listed[random.below(listed.size())].machine();
+      if (++faults > 4) continue;
+      if (random.chance(0.3)) running.at(name).pause();
+      if (random.chance(0.3)) workers.at(name)->player.spare_cores = 0.02;
+      if (random.chance(0.2)) asker.pause();
+    }
+    for (auto& [name, worker] : workers) worker->player.spare_cores = 1;
+    for (auto& [name, process] : running) process.resume();
+    universe.run_for(20s);
+    if (!*outcome) continue;
+    finish();
+    ++answered;
+  }
+  EXPECT_GT(answered, 290);
+}
+
 // These times leave out saving and finding the mark.
 TEST(Fleet, OrdinaryPressesAndABurstKeepTheirBudgets) {
   const Figures figures = run({.burst = 500});
