@@ -85,7 +85,7 @@ class Transfer {
       for (unsigned round = 0; round < requests_per_holder_; ++round) {
         for (size_t holder = 0; holder < holders_.size(); ++holder) ask(holder);
       }
-      const os::Time look_again = host_.loop.now() + kAskAgainAfter;
+      const os::Time look_again = host_.loop.now() + ask_again_after(host_.loop.now());
       if (calls_.pending() == 0) co_await os::sleep_until(host_.loop, look_again);
       auto finished = co_await calls_.next(look_again);
       if (finished) settle(finished->key, finished->outcome, take);

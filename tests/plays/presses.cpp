@@ -118,7 +118,7 @@ class Fleet {
 
   os::Task<> play(os::Host& host, Window window) {
     const os::Time points_come = host.loop.now() + time_for_points();
-    const std::vector<WorkerLoad> listed = list_workers();
+    std::vector<WorkerLoad> listed = list_workers();
     schedule::Scheduler scheduler(host);
     schedule::WorkerChoice choice{
         .workers = [&] { return listed; }, .timeout = kLongestRerun, .waits = false};

@@ -1,5 +1,5 @@
 tickrec_library(simulation EXCLUDE main.cpp SHARDS 10 FOLDERS fleet
-  LINKS tickrec_gateway tickrec_recorder tickrec_sim tickrec_uplink tickrec_worker)
+  LINKS tickrec_gateway tickrec_plays tickrec_recorder tickrec_sim tickrec_uplink tickrec_worker)
 target_include_directories(tickrec_simulation PUBLIC ..)
 tickrec_program(tickrec-simulate SOURCES main.cpp LINKS tickrec_simulation)
 add_test(NAME model COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/../model/check)

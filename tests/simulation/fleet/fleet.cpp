@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 
 constexpr unsigned kSeeds = 32;
 constexpr unsigned kGateways = 3;
+constexpr double kIdle = 0.05;  // The part of the workers that rooms leave a whole core.
 constexpr os::Duration kStartTime = 1s;
 // The budgets must hold with timers that are only roughly right.
 constexpr double kTimingsFactor = 1.25;
@@ -60,11 +61,12 @@ void Fleet::add_servers(Machine& machine) {
                                             .budget_bytes = 2'000'000'000};
     process.start<recorder::Recorder>(process.host(), options, process.gatekeeper());
   };
-  const auto worker = [this, &machine](sim::Process& process) {
+  const double spare_cores = universe.random().chance(kIdle) ? 0.95 : 0.4;
+  const auto worker = [this, &machine, spare_cores](sim::Process& process) {
     protocol::Settings own = settings_;
     own.machine = machine.name;
     own.listen = machine.name + ":7420";
-    process.start<WorkerStandIn>(universe, process, std::move(own));
+    process.start<WorkerStandIn>(universe, process, std::move(own), spare_cores);
   };
   const auto gateway = [this, &machine](sim::Process& process) {
     const gateway::GatewayOptions options{

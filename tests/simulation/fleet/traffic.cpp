@@ -126,9 +126,12 @@ os::Task<> Traffic::run_command(Work work) {
 os::Task<> Traffic::rerun(Command& command, MarkId mark, Press press) {
   const os::Time start = universe_.now();
   const size_t look_up = press.seen->look_ups.begin();
+  os::Group<bool, schedule::WorkerChoice> finding(command.host.loop);
+  finding.add(true, command.find_workers(fleet_.settings()));
   protocol::LocateMark::Reply located = co_await command.locate(mark);
   if (located.confirmed()) press.seen->look_ups.end(look_up, universe_.now() - start);
-  co_await command.fetch(std::move(located));
+  auto found = co_await finding.next();
+  co_await command.play(std::move(located), std::move(*found.value().outcome));
   press.seen->reruns.end(press.rerun, universe_.now() - press.time);
 }
 

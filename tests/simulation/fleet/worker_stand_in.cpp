@@ -12,6 +12,15 @@ os::Task<> open(Command& job, const protocol::Verify& order) {
   co_await job.fetch(std::move(located));
 }
 
+os::Task<> fetch_for_a_play(sim::Universe& universe, os::Loop& loop,
+                            const protocol::Settings& settings, const protocol::Query& query) {
+  Command job(universe, settings.machine, settings, protocol::Role::kEngineer);
+  auto located = format::parse<protocol::LocateMark::Reply>(query.body(), "the mark");
+  const os::Outcome<> fetched = co_await os::attempt(job.fetch(std::move(located)));
+  co_await os::yield(loop);  // Out of the job's own loop.
+  if (!fetched) throw Error(fetched.error());
+}
+
 }  // namespace
 
 WorkerStandIn::WorkerStandIn(sim::Universe& universe, sim::Process& process,
@@ -20,17 +29,20 @@ WorkerStandIn::WorkerStandIn(sim::Universe& universe, sim::Process& process,
       host_(process.host()),
       settings_(std::move(settings)),
       spare_cores_(spare_cores),
+      player_(universe, host_.loop, settings_.machine),
       gateways_(host_, settings_.gateways),
-      core_(host_, process.gatekeeper(), gateways_, settings_, 1, *this) {}
+      core_(host_, process.gatekeeper(), gateways_, settings_, 1, *this) {
+  player_.spare_cores = spare_cores;
+}
 
 os::Signal::Wait WorkerStandIn::spend(os::Duration work) {
   return os::sleep(host_.loop, std::chrono::duration_cast<os::Duration>(work / spare_cores_));
 }
 
 os::Task<protocol::Query::Reply> WorkerStandIn::play(const protocol::Query& query,
-                                                     schedule::Play& /*play*/) {
-  co_await spend(schedule::work_of(query));
-  co_return protocol::Query::Reply();
+                                                     schedule::Play& play) {
+  co_await fetch_for_a_play(universe_, host_.loop, settings_, query);
+  co_return co_await player_.play(query, play);
 }
 
 os::Task<protocol::Verify::Reply> WorkerStandIn::verify(const protocol::Verify& order) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "plays/timed_player.hpp"
 #include "sim/universe.hpp"
 #include "worker/core/core.hpp"
 
@@ -24,6 +25,7 @@ class WorkerStandIn : worker::Player {
   os::Host& host_;
   const protocol::Settings settings_;
   const double spare_cores_;
+  plays::TimedPlayer player_;
   unsigned verified_ = 0;
   protocol::Gateways gateways_;
   worker::Core core_;
