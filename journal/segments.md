@@ -17,7 +17,7 @@ a starved worker still answered pings. One piece that gave up threw all the othe
 | Points come after 0.1 to 0.4 s | A tenth come after 0.5 to 1.5 s, and a twentieth never |
 
 It has no holders, and its clock starts once the mark is found. So it chooses between designs, and says little about the fleet's own figure.
-The old scheduler was linked to the same workers, with its wait and its plan copied from the command. Each row has three seeds.
+The old scheduler was linked to the same workers, with its wait and its plan copied from the command. Each row has three seeds, and is from before the last two changes below.
 
 | Seconds: before; now | Median | 90% | 99% | First contacts for a command |
 |---|--:|--:|--:|--:|
@@ -54,6 +54,19 @@ These are p99 in seconds, or first contacts for each command, each against the s
 | Workers report the time for which a play waited for a core. A hedge that starves may then be hedged too, and one that waits for holders may not | A fifth starved: presses; patched | 6.8; 36 | 1.4; 5.2 |
 | Once most of the quickest workers are taken, look at the others. Believe a measured share over a worker's word. Slow the looks less after one that found a core | The burst | 2.97 | 2.72 |
 | Five first probes in place of six, three in a look in place of four, and 150 ms between looks in place of 50 | The burst: contacts; p99 | 21.7; 2.79 | 13.7; 2.97 |
+| Look for cores while the points are still on their way | Ten a second, on 100 machines | 1.36 | 1.27 |
+| First probe four of the quickest and two others, by their cores alone. Count a busy worker's time double for a play that can be split | The burst: 90%; 99% | 2.03; 2.60 | 1.97; 2.66 |
+
+The last is within the simulation's noise. It is kept for what the run below showed.
+
+## On 100 machines
+
+One run of `fleet.toml`, before the last two changes and with others' work in it: F8-to-rerun took 0.92 s at the median and 4.2 s at p99, against 1.8 and 12.8. A re-run's plays took 0.91 s of processor time at the median, for a G of 0.65.
+
+- An ordinary press waited 107 ms for its points. They take 35 ms to pack and hold on a free core, and the room's is not.
+- The seven idle machines played a fifth of the time, since a command probed only three of them.
+- In the burst, first plays queued at the idle machines, whose cores the commands and their packets shared too.
+- The worst press waited 5 s in every play for its checkpoint, after two of its holders were destroyed. No worker can mend that.
 
 ## What gained nothing
 
@@ -72,6 +85,9 @@ Our first measure of speed was steps in a second. On paper that hedges every gam
 ## Proofs beside people
 
 A proof's shares had a person's urgency, and each held its slot until a worker's whole part was played. They are now batches, of about two seconds each.
+
+Four workers had two cores each, on a shared computer at a load of 50 to 100, so these single runs are rough. Beside one proof of Ashfall, 67 re-runs of a person took 0.57 s at the median and 1.2 at worst, against 0.49 alone.
+With 0.3.0 the worst was 3.1 s, against 0.32 alone. The proof's 185 shares took 1.2 s of processor time on average, and the longest, a single play, took 9. Three proofs at once did not end within the time allowed, in either release.
 
 ## Not done
 

@@ -26,6 +26,8 @@ constexpr double kSpareCpu = 0.5;
 constexpr double kWeightOfEstimate = 0.05;
 // More workers are probed if free ones would bring the finish down to this part.
 constexpr double kWorthALook = 0.85;
+// Others will join its line too. A play that can be split does better to start on a slower core.
+constexpr int kDoubtOfABusyWorker = 2;
 // For withdrawals to leave, since the process may be about to end.
 constexpr os::Duration kTimeToSend = 1ms;
 
@@ -87,7 +89,9 @@ os::Task<Dealt> Dealer::run() {
 }
 
 os::Task<> Dealer::await_later_starts() {
+  awaits_starts_ = true;
   auto starts = co_await os::attempt(job_.later_starts());
+  awaits_starts_ = false;
   if (!starts) co_return;  // They only save time.
   for (const size_t place : *starts) course_.allow_start(place);
   changed_.notify();
@@ -249,13 +253,9 @@ std::set<os::Address> Dealer::workers_where(const std::function<bool(const Hand&
 std::optional<Dealer::Table> Dealer::cover_all() {
   for (;;) {
     Table now = table();
-    size_t place = 0;
-    const auto reaches = [&](const Runner& runner) { return now.can_reach(runner, place); };
-    while (place < course_.size() &&
-           (course_.is_finished(place) || std::ranges::any_of(now.runners, reaches)))
-      ++place;
-    if (place == course_.size()) return now;
-    if (!cover(now, place)) return std::nullopt;
+    const std::optional<size_t> uncovered = now.first_uncovered();
+    if (!uncovered) return now;
+    if (!cover(now, *uncovered)) return std::nullopt;
   }
 }
 
@@ -294,7 +294,8 @@ bool Dealer::cover(const Table& table, size_t uncovered) {
   };
   const WorkerLoad& best = *std::ranges::min_element(workers, {}, [&](const WorkerLoad& worker) {
     const auto own = std::chrono::duration_cast<os::Duration>(work * part_for(worker));
-    return std::pair(worker.has_equal_job() ? own : expected_cost(worker, own),
+    const int doubt = course_.size() > 1 && !has_a_free_core(worker) ? kDoubtOfABusyWorker : 1;
+    return std::pair(worker.has_equal_job() ? own : doubt * expected_cost(worker, own),
                      worker.address() != choice_.favourite);
   });
   const bool stays = part_for(best) < 1 || !best.plays_segments() || !is_cheap_to_send(query_);
@@ -338,16 +339,25 @@ void Dealer::improve(Table& now) {
   }
   steer(now, plan);
 
-  if (room == 0 || query_.urgency() != Query::PERSON) return;
+  if (room > 0 && query_.urgency() == Query::PERSON) look_for_cores(now, plan.finish, room);
+}
+
+void Dealer::look_for_cores(Table& now, double finish, size_t room) {
   std::vector<WorkerLoad> prospects = scout_.prospects(workers_where(&Hand::is_wanted));
   if (prospects.empty()) return;
+  // The time until more plays can start is used to find them cores.
+  if (awaits_starts_) {
+    for (Leg& leg : now.legs) leg.can_start = true;
+    if (now.first_uncovered()) return;
+    finish = plan_for(now).finish;
+  }
   for (WorkerLoad hoped : prospects) {
     hoped.set_jobs_ahead(0);
     now.free_cores.push_back(share_of_a_new_job(hoped));
   }
   std::ranges::sort(now.free_cores, std::greater());
   now.free_cores.resize(std::min(now.free_cores.size(), room));
-  if (plan_for(now).finish < plan.finish * kWorthALook) scout_.look_at(std::move(prospects));
+  if (plan_for(now).finish < finish * kWorthALook) scout_.look_at(std::move(prospects));
 }
 
 void Dealer::steer(const Table& table, const Plan& plan) {

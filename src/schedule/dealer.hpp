@@ -49,6 +49,7 @@ class Dealer {
   std::optional<Table> cover_all();
   bool cover(const Table& table, size_t uncovered);
   void improve(Table& now);
+  void look_for_cores(Table& now, double finish, size_t room);
   std::vector<WorkerLoad> free_cores(std::vector<WorkerLoad> workers, size_t most) const;
   void steer(const Table& table, const Plan& plan);
   Seat& start(const WorkerLoad& worker, size_t first, size_t end, bool is_an_offer);
@@ -68,6 +69,7 @@ class Dealer {
   os::Time last_response_;
   bool has_tried_all_ = false;
   std::optional<size_t> whole_play_;
+  bool awaits_starts_ = false;
   bool has_refreshed_ = false;
   bool is_refused_ = false;
   Error error_{Cause::kUnavailable, "no worker answered"};

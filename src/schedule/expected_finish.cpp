@@ -55,6 +55,13 @@ void add_job(WorkerLoad& worker, os::Duration work) {
   worker.set_work_ahead_ms(worker.work_ahead_ms() + work / 1ms);
 }
 
+double quick_among(const std::vector<WorkerLoad>& workers) {
+  constexpr double kAlmost = 0.8;
+  double most = 0;
+  for (const WorkerLoad& worker : workers) most = std::max(most, cores_of(worker));
+  return kAlmost * std::min(most, 1.0);
+}
+
 std::vector<WorkerLoad> most_promising(std::vector<WorkerLoad> workers, size_t most,
                                        os::Random& random) {
   std::ranges::shuffle(workers, random);

@@ -25,6 +25,9 @@ os::Duration expected_finish(const WorkerLoad& worker, os::Duration work);
 os::Duration expected_cost(const WorkerLoad& worker, os::Duration work);
 void add_job(WorkerLoad& worker, os::Duration work);
 
+// One that has this many cores is about as quick as any of them.
+double quick_among(const std::vector<WorkerLoad>& workers);
+
 // Up to `most`, the quickest first. Half are drawn from the quickest and half from all, so that
 // callers with the same old news do not all go to the same few.
 std::vector<WorkerLoad> most_promising(std::vector<WorkerLoad> workers, size_t most,

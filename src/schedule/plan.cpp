@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <limits>
-#include <optional>
 
 #include "base/error.hpp"
 
@@ -130,6 +129,14 @@ size_t Situation::earliest_for(size_t leg) const {
 
 bool Situation::can_reach(const Runner& runner, size_t leg) const {
   return runner.next <= leg && leg < runner.limit && runner.next >= earliest_for(leg);
+}
+
+std::optional<size_t> Situation::first_uncovered() const {
+  for (size_t leg = 0; leg < legs.size(); ++leg) {
+    const auto reaches = [&](const Runner& runner) { return can_reach(runner, leg); };
+    if (!legs[leg].is_finished && std::ranges::none_of(runners, reaches)) return leg;
+  }
+  return std::nullopt;
 }
 
 Plan plan_for(const Situation& situation) {

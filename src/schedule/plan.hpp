@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <vector>
 
 // Who should play which of the segments that are left, so that the last ends soonest. It is worked
@@ -39,6 +40,8 @@ struct Situation {
   // A play that is further back would repeat finished legs on its way, which a new one would skip.
   size_t earliest_for(size_t leg) const;
   bool can_reach(const Runner& runner, size_t leg) const;
+  // An unfinished leg that no runner can reach.
+  std::optional<size_t> first_uncovered() const;
 };
 
 struct Plan {

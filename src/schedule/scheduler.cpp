@@ -1,5 +1,6 @@
 #include "schedule/scheduler.hpp"
 
+#include <cmath>
 #include <map>
 
 #include "format/object.hpp"
@@ -17,8 +18,11 @@ using protocol::detail::open_reply;
 
 // Jobs run beside a worker's loop, so even a busy one answers a probe well within this.
 constexpr os::Duration kProbeTimeout = 3s;
-// Enough for the usual four segments. A job looks further if that would gain time.
-constexpr size_t kFirstProbes = 5;
+// The quickest are enough for the usual four segments, and the others are for when every caller
+// wants those. A job looks further if that would gain time.
+constexpr ptrdiff_t kFirstProbes = 6;
+constexpr ptrdiff_t kQuickFirstProbes = 4;
+constexpr int kGrades = 4;  // Of a core. Finer ones would send all callers to the same few.
 // After the first answer to a probe. A worker that is slower than this would be a poor choice.
 constexpr os::Duration kLongestStraggle = 250ms;
 constexpr os::Duration kShortestStraggle = 10ms;
@@ -78,7 +82,18 @@ os::Task<std::vector<WorkerLoad>> Scheduler::probe(std::vector<WorkerLoad> worke
 }
 
 os::Task<std::vector<WorkerLoad>> Scheduler::probe_first(std::vector<WorkerLoad> workers) {
-  return probe(most_promising(std::move(workers), kFirstProbes, host_.random), Query::PERSON);
+  // Listed jobs have long ended, so only the cores count.
+  const double quick = quick_among(workers);
+  std::ranges::shuffle(workers, host_.random);
+  std::ranges::stable_sort(workers, std::greater(), [&](const WorkerLoad& worker) {
+    return cores_of(worker) >= quick ? kGrades + 1 : std::lround(cores_of(worker) * kGrades);
+  });
+  const auto others = std::ranges::find_if(
+      workers, [&](const WorkerLoad& worker) { return cores_of(worker) < quick; });
+  const ptrdiff_t quick_ones = std::max(kFirstProbes - (workers.end() - others), kQuickFirstProbes);
+  workers.erase(std::ranges::next(workers.begin(), quick_ones, others), others);
+  if (std::ssize(workers) > kFirstProbes) workers.resize(kFirstProbes);
+  return probe(std::move(workers), Query::PERSON);
 }
 
 Job in_one_piece(const Query& query) { return {.segments = {{.time_to_open = work_of(query)}}}; }

@@ -13,7 +13,6 @@ constexpr os::Duration kPauseBetweenSearches = 200ms;
 constexpr size_t kProbesInALook = 3;
 constexpr os::Duration kFirstPause = 150ms;
 constexpr os::Duration kLongestPause = 4s;
-constexpr double kAlmost = 0.8;
 // A gateway goes through all its workers to make one.
 constexpr os::Duration kLifeOfList = 2s;
 
@@ -151,7 +150,7 @@ std::vector<WorkerLoad> Scout::prospects(const std::set<os::Address>& busy) {
   if (workers.empty()) return {};
   std::ranges::shuffle(workers, host_.random);
   // Every caller wants the quickest. Once most of those are taken, the rest are the better bet.
-  const double quick = kAlmost * cores_of(std::ranges::max(list_, {}, cores_of));
+  const double quick = quick_among(list_);
   int taken = 0;
   for (const News& news : news_) {
     if (cores_of(news.load) >= quick) taken += has_a_free_core(news.load) ? -1 : 1;

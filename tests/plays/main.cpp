@@ -9,11 +9,13 @@ namespace {
 using namespace std::chrono_literals;
 using namespace tickrec::plays;
 
-constexpr uint64_t kSeeds = 3;
+// As many seeds as give 3,000 machines.
+constexpr uint64_t kMachinesInAll = 3000;
 
 void show_figures(std::string_view name, Traffic traffic) {
+  const uint64_t seeds = kMachinesInAll / traffic.machines;
   Figures all;
-  for (traffic.seed = 1; traffic.seed <= kSeeds; ++traffic.seed) {
+  for (traffic.seed = 1; traffic.seed <= seeds; ++traffic.seed) {
     const Figures one = run(traffic);
     for (auto times : {&Figures::ordinary, &Figures::in_burst, &Figures::patched, &Figures::cpu}) {
       (all.*times).insert((all.*times).end(), (one.*times).begin(), (one.*times).end());
@@ -21,7 +23,7 @@ void show_figures(std::string_view name, Traffic traffic) {
     }
     for (auto mean :
          {&Figures::plays, &Figures::packets, &Figures::first_contacts, &Figures::workers_cpu})
-      all.*mean += one.*mean / kSeeds;
+      all.*mean += one.*mean / static_cast<double>(seeds);
   }
   const std::vector<double>& times = traffic.burst > 0 ? all.in_burst : all.ordinary;
   fmt::print("{:<24}{:7.2f}{:7.2f}{:7.2f}{:9.2f}{:7.2f}{:7.2f}{:7.1f}{:9.0f}{:10.1f}\n", name,
@@ -54,7 +56,9 @@ int main(int count, char** words) {
   show("burst-unpatched", {.length = 5s, .burst = 500, .patched = 0});
   show("burst-8-segments",
        {.window = {.segments = 8, .steps_in_a_segment = 38}, .length = 5s, .burst = 500});
-  show("heavy-on-100", {.machines = 100, .window = heavy, .presses_in_a_second = 1, .length = 60s});
+  show("ordinary-on-100", {.machines = 100, .presses_in_a_second = 1, .length = 30s});
+  show("burst-on-100", {.machines = 100, .presses_in_a_second = 1, .length = 5s, .burst = 50});
+  show("heavy-on-100", {.machines = 100, .window = heavy, .presses_in_a_second = 1, .length = 30s});
   show("spike-on-100",
        {.machines = 100, .window = light, .presses_in_a_second = 1, .burst = 150, .patched = 0});
 }
