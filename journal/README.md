@@ -105,6 +105,8 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Placing rooms by map without hot spots](placement.md)
 - [A gateway that knows what it does not know](gateway-index.md)
 - [A gateway that falls behind](overload.md)
+- [One budget and one detector](one-budget.md)
+- [Rooms stay with their recorders, and do not crowd](staying-put.md)
 - [Repair that is fast for marks and sparing with history](repair.md)
 - [One repair planner, and a scrub that puts marks first](one-repair-planner.md)
 - [Showing an old session](showing-old-sessions.md)

@@ -14,6 +14,12 @@ Each move cost a base, which made more recorders late. One recorder wrote 116 MB
 | Any call failed, also as "too busy" or by a timeout | Only a refusal moves it at once |
 | A delivery took 2 s | The detector must find the recorder silent. One that answers is left after 5 or 30 s, and at most one a minute |
 
+A run on 100 such machines, before these changes, showed when it happens. 79 rooms left five recorders, nearly all within seconds of the start or of a fault, when those took many bases at once.
+Most of the syncs had taken 100 to 220 ms. One wrong verdict moves all of a recorder's rooms, which is 4% of that fleet's. So a disk under 250 ms must now stay slow for 20 s, and a sync on a full core counts for nothing.
+Whether that is enough on a real fleet has not been measured.
+
+In the simulation of 300 machines and 1,200 rooms, 7 left a healthy recorder, through a burst, crashes and a partition. On one busy computer, `failover.toml` acknowledged presses at a fault in 290 ms at p99. Each is one run.
+
 Dead and silent recorders are outside the limit of one a minute. With it, a second failure would leave history on two machines for a minute, and each press would pay for a base.
 
 ## Placement

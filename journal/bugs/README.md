@@ -700,6 +700,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Hangs and crashes
 
+- [A connection that led nowhere, or to another server, was kept for good](connection-leads-nowhere.md)
 - [An engine's static that `fread`s megabytes of /dev/urandom makes re-runs very slow](engine-static-random-table-hangs.md): **open**
 - [A full third zone kept marks from moving](full-zone-stops-balancing.md)
 - [The thread that ends steps hangs if it polls through a call and counts its tries](counted-poll-hangs.md): **open**

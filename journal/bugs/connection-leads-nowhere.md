@@ -1,5 +1,5 @@
 # A connection that led nowhere, or to another server, was kept for good
-Kind: availability. State: fixed.
+Kind: hang. State: fixed.
 
 **Found by** a model tester.
 

@@ -220,7 +220,7 @@ os::Task<LocateMark::Reply> Gateway::ask(Caller caller, LocateMark request) {
   // A re-run should not wait seconds for this index to be rebuilt.
   if (!caught_up() && !peers_.caught_up().empty()) {
     screen(caller, kReaders, "read marks", 1);
-    Gateways peers(host_, peers_.caught_up());
+    Gateways peers(host_, peers_.caught_up(), protocol::Hedging::kNever);
     os::Outcome<LocateMark::Reply> located = co_await os::attempt(peers.call(request, kPatience));
     if (located) co_return std::move(*located);
   }

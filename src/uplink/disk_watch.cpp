@@ -19,6 +19,15 @@ constexpr os::Duration kPingTime = 1s;
 constexpr os::Duration kMoveTime = 10s;
 constexpr os::Duration kMoveTimePerByte = 500ns;
 constexpr os::Duration kRestIfNoSpare = 30s;
+// All its rooms leave together, and each sends a base. For a disk that is only a little slow, that
+// is dearer than a few presses' wait.
+constexpr std::chrono::milliseconds kVerySlowSync = 250ms;
+constexpr std::chrono::milliseconds kLastingSlowness = 20s;
+
+bool is_worth_leaving(const protocol::DiskSpeed& disk) {
+  return disk.slow_for_ms() > 0 && (disk.sync_ms() >= kVerySlowSync.count() ||
+                                    disk.slow_for_ms() >= kLastingSlowness.count());
+}
 
 }  // namespace
 
@@ -36,7 +45,7 @@ os::Task<> DiskWatch::run() {
     co_await ask_for_speeds();
     const Stream* slow = outlier();
     os::Duration rest = std::exchange(look_interval, std::min(2 * look_interval, kLongestLook));
-    if (slow != nullptr && slow->disk().slow_for_ms() > 0) {
+    if (slow != nullptr && is_worth_leaving(slow->disk())) {
       const bool has_left = co_await leave(slow->recorder());
       if (!has_left) rest = kRestIfNoSpare;
     }

@@ -47,6 +47,15 @@ TEST_F(SlowDisk, IsNotLeftForOneHiccup) {
   EXPECT_THAT(recorders_with_history(), UnorderedElementsAreArray(first_holders));
 }
 
+TEST_F(SlowDisk, ThatIsOnlyALittleSlowIsLeftIfItStaysSo) {
+  start(5);
+  slow_down(first_holders[0], 150ms);
+  play(15s);
+  EXPECT_THAT(recorders_with_history(), UnorderedElementsAreArray(first_holders));
+  play(25s);
+  EXPECT_THAT(answer_to(press(), 25ms).holders, Not(Contains(first_holders[0])));
+}
+
 TEST_F(SlowDisk, IsNotLeftForAnotherThatIsAsSlow) {
   start(5);
   for (const os::Address& recorder : options.recorders) {

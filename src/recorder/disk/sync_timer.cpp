@@ -11,7 +11,9 @@ using namespace std::chrono_literals;
 constexpr unsigned kFewestInARow = 3;
 constexpr os::Duration kShortestRow = 1s;
 constexpr os::Duration kTimePerByte = 50ns;  // 20 MB/s.
-constexpr os::Duration kLongestWriting = 2s;
+constexpr os::Duration kLongestWriting = 10s;
+// A sync also needs the core for threads of the kernel, whose waits nobody reports.
+constexpr os::Duration kLagOfAFullCore = 30ms;
 // Several probes.
 constexpr os::Duration kSlowMemory = 10s;
 
@@ -56,6 +58,7 @@ void SyncTimer::note_sync(os::Time began, os::Duration took) {
     slow_in_a_row_ = 0;
     return;
   }
+  if (loop_.lag() >= kLagOfAFullCore) return;
   if (slow_in_a_row_ > 0 && began < row_ended_) return;  // One hiccup may have caught both.
   if (slow_in_a_row_++ == 0) row_began_ = began;
   row_ended_ = now;
