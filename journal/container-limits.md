@@ -17,6 +17,7 @@ Everything was sized by the machine. A model tester put tickrec into control gro
 The files' meanings are from the kernel's `cgroup-v2.rst`, `cgroup-v1/*.rst` and `sched-bwc.rst`. Only version 1 was run on a real kernel. Version 2 was tested on files of its form.
 
 Jobs, scanners, job threads, later segments and a worker's spare cores all go by it. `batch` and `rebase` also wait for a `MemoryTurn`, of 2.25 worlds for each play. The batch above now peaks at 829 MB.
+Under a limit, so do a worker's plays and verifications, and a sweep's pieces. Plays are processes, so a turn is a lock on bytes of one shared file, which the kernel frees if the play is killed.
 
 ## Pacing the uplink
 
@@ -45,7 +46,7 @@ With a quota of only 1.25 times the game's need, the uplink's least part and the
 
 ## What is left
 
-- A worker's slots count 256 MB each. It does not know a play's world beforehand, so several large ones can pass its limit. Give it `--jobs`. The same holds for `sweep`.
+- A worker's views for the web page, and the step 0 that it makes for a young room, take no turn. Turns do not know who is more urgent.
 - A turn goes by the world's size at the session's start, which a growing world passes.
 - A quota that changes while a room runs is not followed, and the sender of unsent sessions is not paced.
 - The room's own scanning and copying are not paced, since a step's hash cannot wait.

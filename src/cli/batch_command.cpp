@@ -8,6 +8,7 @@
 #include "rerun/checks/kept_check.hpp"
 #include "rerun/remote/workers.hpp"
 #include "rerun/trial/junit.hpp"
+#include "rerun/trial/memory_turn.hpp"
 #include "schedule/roster.hpp"
 #include "schedule/scheduler.hpp"
 
@@ -62,7 +63,7 @@ class Lane {
 
  private:
   static Json play_here(rerun::Recording& recording, rerun::Trial& trial) {
-    const rerun::MemoryTurn turn = take_memory_for(recording, trial);
+    const rerun::MemoryTurn turn(recording, trial);
     return rerun::full_report(recording, trial);
   }
 

@@ -11,6 +11,7 @@
 #include "rerun/rebase/rebase.hpp"
 #include "rerun/rebase/rename_file.hpp"
 #include "rerun/source/transfer.hpp"
+#include "rerun/trial/memory_turn.hpp"
 
 namespace tickrec::cli {
 namespace {
@@ -253,7 +254,7 @@ struct Rebase {
       own.first_step_is_chosen = target.choice.from.has_value();
       rerun::RebaseOptions options = for_all;
       options.check_beside = check_beside(entry.name);
-      const rerun::MemoryTurn turn = take_memory_for(*recording, own);
+      const rerun::MemoryTurn turn(*recording, own);
       return rebase_mark(*recording, own, options,
                          stays_in_cluster ? Destination{reader.cluster(), copies}
                                           : Destination{.file = file_for(entry)},

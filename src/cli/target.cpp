@@ -190,13 +190,6 @@ unsigned job_count(std::optional<uint64_t> asked) {
   return std::clamp<uint64_t>(fitting, 1, std::max(usable_processors(), 2U));
 }
 
-rerun::MemoryTurn take_memory_for(const rerun::Recording& recording, rerun::Trial& trial) {
-  const uint64_t world_bytes = recording.session().world_bytes();
-  const unsigned builds = trial.patched ? 2 : 1;
-  trial.jobs = std::clamp(rerun::MemoryTurn::plays_that_fit(world_bytes) / builds, 1U, trial.jobs);
-  return {world_bytes, builds * trial.jobs};
-}
-
 void announce(const std::string& sentences) {
   Context::progress("");
   fmt::print(stderr, "{}\n", sentences);

@@ -3,7 +3,6 @@
 #include <memory>
 
 #include "cli/command.hpp"
-#include "rerun/replay/memory_turn.hpp"
 #include "rerun/source/cluster_recording.hpp"
 #include "rerun/trial/trial.hpp"
 
@@ -55,8 +54,6 @@ Bytes read_build(const std::string& given);
 constexpr unsigned kMostJobs = 256;
 // What --jobs asked for, or else the cores that this process may use, and at least two.
 unsigned job_count(std::optional<uint64_t> asked);
-// For one of several trials that run side by side. It lowers the trial's `jobs` to what fits.
-rerun::MemoryTurn take_memory_for(const rerun::Recording& recording, rerun::Trial& trial);
 
 // A line on standard error, in place of any progress.
 void announce(const std::string& sentences);

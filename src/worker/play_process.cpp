@@ -13,12 +13,14 @@
 #include "base/process.hpp"
 #include "base/process_time.hpp"
 #include "rerun/remote/trial_request.hpp"
+#include "rerun/trial/memory_turn.hpp"
 
 namespace tickrec::worker {
 namespace {
 
 constexpr int kInputFd = 3;
 constexpr int kOutputFd = 4;
+constexpr int kTurnsFd = 5;
 
 // Each report wakes the worker.
 constexpr os::Duration kPauseBetweenReports = std::chrono::milliseconds(20);
@@ -134,7 +136,9 @@ os::Task<Bytes> play_in_a_process(os::RealHost& real, PlayInput input, int added
   write_all(input_file.get(), std::exchange(input, {}).SerializeAsString());
   ProcessOptions options;
   options.arguments = {"/proc/self/exe", "play"};
-  options.fds = {{kInputFd, input_file.get()}, {kOutputFd, other_end.get()}};
+  options.fds = {{kInputFd, input_file.get()},
+                 {kOutputFd, other_end.get()},
+                 {kTurnsFd, rerun::MemoryTurn::shared_fd()}};
   Process process(options);
   if (added_niceness > 0)
     setpriority(PRIO_PROCESS, process.pid(), getpriority(PRIO_PROCESS, 0) + added_niceness);
@@ -154,6 +158,7 @@ void run_play_process() {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   keep_freed_buffers();
   if (lseek(kInputFd, 0, SEEK_SET) != 0) fail(Cause::kInvalid, "only a worker starts a play");
+  rerun::MemoryTurn::join(kTurnsFd);
   auto input = format::parse<PlayInput>(read_to_end(kInputFd), "a play");
   PlayOutput output;
   try {

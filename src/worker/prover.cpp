@@ -7,6 +7,7 @@
 #include "protocol/newer_format.hpp"
 #include "protocol/proof_steps.hpp"
 #include "rerun/causes/source_lines.hpp"
+#include "rerun/trial/memory_turn.hpp"
 
 namespace tickrec::worker {
 namespace {
@@ -21,7 +22,9 @@ using rerun::Verdict;
 constexpr uint64_t kSampleSeconds = 20;
 
 Report rerun_quietly(rerun::Recording& recording, StepRange steps, const Bench& bench) {
-  return rerun::run_trial(recording, {.steps = steps, .progress = bench.progress});
+  rerun::Trial trial{.steps = steps, .progress = bench.progress};
+  const auto turn = rerun::MemoryTurn::if_limited(recording, trial);
+  return rerun::run_trial(recording, trial);
 }
 
 // Empty if there is none. The mark is verified all the same, and keeps its functions' names.

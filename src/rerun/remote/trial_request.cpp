@@ -3,6 +3,7 @@
 #include "rerun/remote/search.hpp"
 #include "rerun/remote/summary.hpp"
 #include "rerun/trial/batch.hpp"
+#include "rerun/trial/memory_turn.hpp"
 #include "rerun/trial/plain_run.hpp"
 #include "rerun/trial/remote_plays.hpp"
 #include "sdk/capture/threads.hpp"
@@ -117,6 +118,7 @@ TrialResult carry_out(const TrialRequest& request, Bytes patched, const Cluster&
   Trial trial = trial_in(request);
   const std::unique_ptr<Recording> recording = open(request, cluster, trial.steps);
   if (!patched.empty() && !request.is_piece()) trial.patched = std::move(patched);
+  const std::optional<MemoryTurn> turn = MemoryTurn::if_limited(*recording, trial);
   TrialResult result;
   if (request.is_piece()) {
     if (request.looks_further()) recording->pieces_around(trial.steps);

@@ -1,4 +1,5 @@
 """Work is sized by a container's limits, and not by its machine's."""
+import contextlib
 import http.client
 import re
 import time
@@ -43,21 +44,44 @@ def test_a_batch_plays_only_as_many_worlds_at_once_as_fit(tmp_path):
                             spin))
     files = [shop.play(game, 60, lead=50) for _ in range(3)]
     limits = with_limits(tmp_path / "limits", memory_max=1_000_000_000)
-    batch = Program(tmp_path, "batch", [*limits, BIN / "tickrec", "batch", *files], shop.env).start()
+    batch = Program(tmp_path, "batch", [*limits, BIN / "tickrec", "batch", *files], shop.env)
+    assert most_at_once(batch.start(), lambda: players_of(batch.process.pid)) <= 1
+
+
+def test_and_so_does_a_worker(make_cluster, tmp_path):
+    cluster = make_cluster(recorders=3, gateways=1)
+    for seed in range(3):
+        cluster.room("--world-mb", 200, "--unique-percent", 1, "--players", 4, "--seed", seed,
+                     "--step-cpu-ms", 10, "--steps", 40, "--mark", 30, "--unpaced").wait()
+    wait_until(lambda: len(cluster.json("marks")["marks"]) == 3, "the marks are listed")
+    worker = cluster.add("worker", jobs=4)
+    worker.arguments[:0] = with_limits(tmp_path / "limits", memory_max=1_000_000_000)
+    worker.start()
+    wait_until(lambda: cluster.json("status")["workers"], "the worker is listed")
+    batch = Program(tmp_path, "batch", [BIN / "tickrec", "batch", "--all", "--workers"],
+                    cluster.env)
+
+    def plays():
+        """One may have a second player, which makes its step 0."""
+        return {pid for pid in (worker.process.pid, *worker.children()) if players_of(pid)}
+    assert most_at_once(batch.start(), plays) <= 1
+
+
+def most_at_once(batch, running):
+    """One counts only if it was there both before and after all the others were seen."""
     most = 0
     while batch.process.poll() is None:
-        most = max(most, sum(map(is_player, children_of(batch.process.pid))))
+        most = max(most, len(running() & running()))
         time.sleep(0.01)
     assert batch.wait() == 0 and "3 passed" in batch.output.read_text()
-    assert most <= 1
+    return most
 
 
-def is_player(pid):
-    try:
-        with open(f"/proc/{pid}/cmdline") as words:
+def players_of(parent):
+    def is_player(pid):
+        with contextlib.suppress(OSError), open(f"/proc/{pid}/cmdline") as words:
             return "player" in words.read().split("\0")
-    except OSError:
-        return False
+    return set(filter(is_player, children_of(parent)))
 
 
 def test_a_session_says_how_often_its_quota_held_it_up(shared_cluster, tmp_path):
