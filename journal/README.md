@@ -49,6 +49,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [OpenArena keeps the 2 ms only on a quiet machine](openarena-and-2-ms.md)
 - [Attaching a debugger to a room that has write marks](attaching-a-debugger.md)
 - [Giving way to a step](giving-way.md)
+- [A container's limits](container-limits.md)
 - [Tracking part of a world](tracking-a-part.md)
 - [A world that no kernel thread can lock](private-world.md)
 - [What splitting a huge page costs](split-huge-pages.md)

@@ -4,6 +4,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Lost data
 
+- [A server that crashed as a container's first process left no mark](crash-in-a-container-leaves-no-mark.md)
+- [Three copies on one disk were "saved" under LXC or systemd-nspawn](system-containers-count-thrice.md)
 - [A take-over lost the inputs that a server had put and not yet taken](take-over-drops-waiting-inputs.md)
 - [A take-over dropped all datagrams to the server's own service](take-over-cuts-off-backend.md)
 - [`--serve` reset a watcher that was behind](serve-resets-slow-watcher.md)
@@ -190,6 +192,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Marks that do not re-run
 
+- [An update of glibc ended timed waits at once, and stopped marks from re-running](libc-update-changes-conditions.md): **open for older builds**
 - [An engine's `thread_local` static gets another random number when it is restored](engine-thread-local-draw-diverges.md): **open**
 - [A restored engine could not read a file that it had opened with `O_CREAT`](engine-load-reopens-never-reruns.md): **partly fixed**
 - [What an engine's constructor read with `std::fstream` or `glob` was not recorded](engine-constructor-fstream-diverges.md): **partly fixed**
@@ -266,6 +269,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
+- [A harmless patch was "Crashed" in a container](container-makes-patch-crash.md)
+- [The doctor called a server "safe to record" that then ran at half speed](doctor-passes-slow-server.md): **partly fixed**
 - [A library calls a weak hook of a module that was never loaded](weak-hook-from-unloaded-module.md): **open**
 - [A leak that comes over a second after a leave was proved fixed](slow-leave-leak-proved.md): **open**
 - [One key that is an object hides the order of a table's other keys](script-order-beside-object-key.md): **open**
@@ -664,6 +669,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Access
 
+- [Every recorded server had the same stack canary](one-canary-for-all-servers.md): **open for libraries**
 - [Behind a proxy, one script with an expired token got everybody 429](proxy-shares-one-limit.md)
 - [A recorder with a slow clock takes an expired token until it hears the keepers](slow-clock-takes-expired-token.md): **open**
 - [One room can fill the share of all](one-room-fills-the-share.md): **open**
@@ -700,6 +706,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Hangs and crashes
 
+- [A log that nobody read stopped a room's presses](full-log-pipe-stops-f8.md)
 - [A connection that led nowhere, or to another server, was kept for good](connection-leads-nowhere.md)
 - [An engine's static that `fread`s megabytes of /dev/urandom makes re-runs very slow](engine-static-random-table-hangs.md): **open**
 - [A full third zone kept marks from moving](full-zone-stops-balancing.md)
@@ -785,7 +792,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Other promises
 
-- [A take-over from a step with no open UDP socket sends to the recorded clients](take-over-between-maps.md): **open**
+- [A server's C++ library did not link if two of its files used one template](library-with-shared-template.md)
+- [A worker that was a container's first process kept zombies](first-process-keeps-zombies.md)
+- [`record --stats FILE` was written to the server's folder](stats-follow-chdir.md)
+- [Every server scanned its whole world after every step](xsave-scans-the-world.md)
+- [A take-over from a step with no open UDP socket sends to the recorded clients](take-over-between-maps.md)
 - [A rebase kept the old seed of an engine's constructors](rebase-keeps-old-seed.md)
 - [A rebase emptied what only the window's inputs use up](rebase-empties-what-window-uses.md)
 - [A press is refused as "share full" while a recorder with room is down](down-recorder-refuses-f8.md): **open**

@@ -14,4 +14,4 @@ That pool now gets "56 ms of work in a step of 33 ms", with `tickrec_end_step` o
 
 **What is left.** Without `tickrec_end_step`, the second form cannot be told from endless background work, which is allowed. `steps_with_work_left` shows it in a real room.
 
-**Test.** `tests/e2e/servers/test_threads.py::test_the_doctor_fails_a_server_whose_work_does_not_fit_its_step`.
+**Test.** `tests/e2e/servers/test_threads.py::test_the_doctor_fails_a_server_whose_work_does_not_fit_its_step`. The test after it is expected to fail.

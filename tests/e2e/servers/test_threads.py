@@ -316,3 +316,11 @@ def test_the_doctor_fails_a_server_whose_work_does_not_fit_its_step(servers, mix
     slow = examine(30_000_000)
     assert [finding["kind"] for finding in slow["findings"] if finding["fault"]] == ["too_slow"]
     assert examine(30_000_000, "--allow", "too_slow")["verdict"] == "allowed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_and_one_that_does_not_say_where_its_frames_end(servers):
+    source = CROWD.replace("tickrec_end_step()", "usleep(1000)").replace("sums[4]", "sums[1]")
+    program = servers.build_text("crowd.cpp", source, "-DHOW=noipa")
+    report = servers.json("doctor", "--steps", 12, "--", program, 120_000_000, code=None)
+    assert report["verdict"] == "unsafe"
