@@ -72,6 +72,8 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [A press among 128 first bases](first-bases.md)
 - [A press in a room's first seconds, on one core](young-rooms.md)
 - [Pausing for presses, all through a crowd's start](pausing-for-presses.md)
+- [Sending a recipe in place of a first base](recipes.md)
+- [One loop for a hold](one-loop-for-a-hold.md)
 - [A heavy room's shortcut, in time](large-shortcuts.md)
 - [What a whole checkpoint costs](cost-of-a-checkpoint.md)
 - [How long to wait for a shortcut](waiting-for-a-shortcut.md)

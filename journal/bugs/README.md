@@ -799,7 +799,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A take-over from a step with no open UDP socket sends to the recorded clients](take-over-between-maps.md)
 - [A rebase kept the old seed of an engine's constructors](rebase-keeps-old-seed.md)
 - [A rebase emptied what only the window's inputs use up](rebase-empties-what-window-uses.md)
-- [A press is refused as "share full" while a recorder with room is down](down-recorder-refuses-f8.md): **open**
+- [A press was refused as "share full" while a recorder with room was down](down-recorder-refuses-f8.md)
 - [Compaction uses up the room that a full disk keeps for releases](compaction-eats-release-reserve.md): **open**
 - [A rebased mark held its whole session, however large](rebased-mark-pins-whole-session.md)
 - [A rebase refilled what the first steps always use up](rebase-revives-first-values.md)

@@ -438,6 +438,29 @@ TEST_F(HoldMaker, TellsARecorderToBorrowOnlyIfTheOrderAllowsItAndTheUploadIsSlow
   }
 }
 
+TEST_F(HoldMaker, AShortcutDoesNotWaitForTheBasesOfReplacements) {
+  Keep shortcut;
+  *shortcut.mutable_hold() = order.hold;
+  Keep base;
+  base.set_borrow(true);
+  format::Piece& piece = *base.mutable_hold()->add_pieces();
+  for (int i = 0; i < 100; ++i) {
+    const format::Object object(universe.random().bytes(100'000));
+    objects[object.id()] = object.content();
+    piece.add_objects(object.id().bytes());
+    piece.set_bytes(piece.bytes() + object.size());
+  }
+  os::Group<int, Keep::Reply> bases(maker.host().loop);
+  for (const char* name : {"new1", "new2"}) {
+    add(name).upload_time = 50ms;
+    bases.add(0, object_sender.deliver(recorders.back().info.address(), base, Urgency::kHistory));
+  }
+  universe.run_for(100ms);
+  add("holder");
+  maker.run(object_sender.deliver("holder:1", shortcut, Urgency::kShortcut));
+  EXPECT_LT(recorders.front().received.size(), 50);
+}
+
 TEST_F(HoldMaker, AWithdrawalNamesItsHoldAndReturnsWhoDidNotHear) {
   const ScriptedRecorder& told = add("a");
   add("down").process.pause();

@@ -278,6 +278,8 @@ os::Task<typename Request::Reply> ObjectSender::converse(os::Address to, Request
   };
   os::Duration pause_left = urgency == Urgency::kAwaited ? os::Duration() : longest_pause(bytes);
   const bool can_wait = urgency >= Urgency::kExtra && bytes >= kLargeBytes;
+  // Other recorders have this base, and a re-run would otherwise wait for all of it to be copied.
+  const bool shares_link = urgency == Urgency::kHistory && may_borrow && bytes >= kLargeBytes;
   const os::Time pauses_end = host_.loop.now() + kOldestToPause;
   for (int setbacks = 0; setbacks < kMaxSetbacks;) {
     making.ask_once_it_has_the_build(reply.missing());
@@ -299,7 +301,8 @@ os::Task<typename Request::Reply> ObjectSender::converse(os::Address to, Request
       reply = co_await send(to, request);
       continue;
     }
-    std::optional<Pacer::Turn> turn(std::in_place, pacer_, urgency, to);
+    std::optional<Pacer::Turn> turn(std::in_place, pacer_,
+                                    shares_link ? Urgency::kShortcut : urgency, to);
     co_await turn->wait();
     Claim claim(*traffic, asked_at);
     put_in_order(*reply.mutable_missing(), urgency);

@@ -29,6 +29,10 @@ class AwaitedTransfers {
     const os::Duration gap = std::clamp(objects_to_come * kGapPerObject, kShortestGap, kLongestGap);
     ends_ = std::max(ends_, now + gap);
   }
+  // Or run this beside one that has a single long request.
+  os::Task<> note_until_cancelled() {
+    for (;; co_await os::sleep(loop_, kShortestGap / 2)) note();
+  }
   // For an upload that nobody asked for. Zero if it may go on.
   os::Duration pause() {
     if (loop_.now() < ends_) return ends_ - loop_.now();

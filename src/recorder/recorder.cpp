@@ -417,6 +417,8 @@ class Recorder::Service {
 
   Answer<protocol::Remake> remake(Caller caller, protocol::Remake request) {
     receive(request);
+    os::Scope beside(host_.loop);
+    if (request.is_awaited()) beside.spawn(awaited_.note_until_cancelled());
     co_return co_await remaker_->answer(std::move(caller), std::move(request));
   }
 

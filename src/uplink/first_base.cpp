@@ -44,7 +44,7 @@ bool may_do_without_base(const LiveSession& session, const History& history,
 FirstPacking::FirstPacking(LiveSession& session, History& history,
                            const protocol::ObjectSender& object_sender)
     : session_(session), history_(history) {
-  if (history.latest(Piece::BASE) != nullptr ||
+  if (session.recipe.is_pressed || history.latest(Piece::BASE) != nullptr ||
       !may_do_without_base(session, history, object_sender))
     return;
   session.recipe.is_base_put_off = true;

@@ -26,6 +26,7 @@ using protocol::MakeChunks;
 constexpr os::Duration kKeptFor = 3s;
 // Recorders ask for fewer. This is for a machine that has many of them.
 constexpr size_t kMostWorlds = 32;
+constexpr size_t kMostWorldsToGetReady = 6;
 constexpr size_t kMostSpareFiles = 2;
 constexpr int kMostChunks = 128;
 constexpr int kNicenessOfIdleTime = 9;
@@ -51,6 +52,9 @@ os::Task<> on_a_thread(os::RealHost& real, MakeChunks::Urgency urgency,
   thread.join();
   if (failure) std::rethrow_exception(failure);
 }
+
+// Only such a world is worth memory that nobody may need.
+bool is_small(const MakeChunks& request) { return format::may_be_only_a_recipe(request.session()); }
 
 Bytes key_of(const rerun::WorldFile& world, size_t chunk) {
   const std::span<char> bytes = format::chunk_of(world.bytes(), chunk);
@@ -90,7 +94,8 @@ os::Task<MakeChunks::Reply> WorldMaker::answer(MakeChunks request) {
   const Key key(SessionId(request.session().id()), request.urgency());
   const bool wants_any = request.wants_hash() || !request.chunks().empty();
   MakeChunks::Reply reply;
-  if (request.gets_ready()) find_or_start(key, request);
+  if (request.gets_ready() && is_small(request) && worlds_.size() < kMostWorldsToGetReady)
+    find_or_start(key, request);
   if (request.gets_ready() || (!wants_any && !worlds_.contains(key))) co_return reply;
 
   const std::shared_ptr<World> world = find_or_start(key, request);
@@ -131,7 +136,7 @@ os::Task<> WorldMaker::keep(Key key, MakeChunks request) {
   world.kept_until = real_.loop().now() + kKeptFor;
   world.changed.notify();
   while (real_.loop().now() < world.kept_until) co_await world.changed.wait_until(world.kept_until);
-  if (world.file) spare_files_.push_back(world.file);
+  if (world.file && is_small(request)) spare_files_.push_back(world.file);
   if (spare_files_.size() > kMostSpareFiles) spare_files_.pop_front();
   worlds_.erase(key);
   on_awaited_();
