@@ -72,10 +72,12 @@ The same eight machines, with rooms that load for 0.4 s from a file, and so send
 
 | | Acknowledgement, s: median, worst | F8-to-rerun |
 |---|--:|--:|
+| 0.3.0, at a load of 85 | 1.3, 2.3 | 5.9, 6.5 |
 | As it is | 0.84, 1.9 | 3.2, 5.6 |
 | No press lock, recorders' pauses or paused packing | 1.6, 6.2 | 4.2, 10.4 |
+| Nor the pacer's rests, at a load of 85 | 3.0, 6.2 | 5.4, 9.6 |
 
-Rooms with recipes gain from them too, since a holder's own rooms stop packing: without them the last row above was 0.23, 1.8; 1.2, 3.2. So none is needless, and none was deleted.
+Rooms with recipes gain from them too, since a holder's own rooms stop packing: without them the first table's last row was 0.23, 1.8; 1.2, 3.2. So the pauses stay. The rests' own worth is only likely, and they stay too.
 
 ## A lost machine
 

@@ -9,6 +9,6 @@ Under load, 74 presses were refused in 24 s while five of nine recorders were aw
 **Cause.** A recorder that was down got 3 s to restart. After that the hold asked only whether those that had answered would do if none were full. They would, so it said "full".
 
 **Fix.** While the shares that answered are under 80% full, and a recorder that did not answer would complete the copies, a window's hold is unreachable. The press then waits, and its uplink logs `mark waits` with the reason.
-A room cannot tell such a recorder from an address that is gone for good, so it waits for that too, until there is room elsewhere. A flooder's press is still refused at once.
+A room cannot tell such a recorder from an address that is gone for good, so it waits for that too, until there is room elsewhere. The simulation found that it also waited for the old address of a recorder that had moved, which it now knows by its id. A flooder's press is still refused at once.
 
 **Test.** `tests/e2e/cluster/test_down_recorder.py`, `Marks.APressWaitsForARecorderThatIsDownWhileTheSharesHaveRoom` and `HoldMaker.WaitsForARecorderThatIsDownWhileTheSharesHaveRoom`.

@@ -30,6 +30,20 @@ void Candidates::correct(const os::Address& address, const RecorderInfo& info) {
   }
 }
 
+void Candidates::drop_moved() {
+  std::set<Bytes> answered;
+  for (const Candidate& candidate : candidates_) {
+    if (candidate.state == State::kHeld || candidate.state == State::kFull)
+      answered.insert(candidate.info.id());
+  }
+  answered.erase("");
+  for (Candidate& candidate : candidates_) {
+    const bool is_lacking = candidate.state == State::kAsked ||
+                            candidate.state == State::kStalled || candidate.state == State::kFailed;
+    if (is_lacking && answered.contains(candidate.info.id())) candidate.state = State::kMoved;
+  }
+}
+
 Spread Candidates::spread(std::initializer_list<State> states) const {
   Spread covered;
   for (const Candidate& candidate : candidates_) {

@@ -12,7 +12,7 @@ namespace tickrec::protocol {
 
 // A recorder that might take a hold.
 struct Candidate {
-  enum class State : uint8_t { kUntried, kAsked, kStalled, kHeld, kFull, kFailed };
+  enum class State : uint8_t { kUntried, kAsked, kStalled, kHeld, kFull, kFailed, kMoved };
   RecorderInfo info;
   State state = State::kUntried;
   os::Time asked_at;
@@ -37,6 +37,8 @@ class Candidates {
   void learn(const RecorderInfo& info);
   // Takes what an untried one says of itself.
   void correct(const os::Address& address, const RecorderInfo& info);
+  // Gives up each address whose recorder has answered at another.
+  void drop_moved();
   void learn_of_zone(const std::string& zone) { zones_.names.insert(zone); }
   void learn_zones(const Place::Reply& placement) { zones_.learn(placement); }
   const std::deque<Candidate>& all() const { return candidates_; }

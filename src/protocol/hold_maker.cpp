@@ -396,6 +396,7 @@ class Round {
           Answer::kUnreachable,
           "some recorders are full, and marks are still being copied to others; try again soon");
     }
+    candidates_.drop_moved();
     if (is_waiting_for_one_with_room()) {
       return decide(Answer::kUnreachable,
                     fmt::format("some recorders are full, and another does not answer ({}); see "

@@ -358,6 +358,17 @@ TEST_F(HoldMaker, WaitsForARecorderThatIsDownWhileTheSharesHaveRoom) {
   EXPECT_THAT(machines(make()), UnorderedElementsAre("a", "b", "down"));
 }
 
+TEST_F(HoldMaker, DoesNotWaitForTheOldAddressOfARecorderThatIsFull) {
+  for (const char* name : {"a", "b"}) add(name).held_bytes = 100;
+  add("old").refusals = 1000;
+  order.candidates.back().set_id("the same");
+  ScriptedRecorder& moved = add("new");
+  moved.answer = Keep::Reply::SHARE_FULL;
+  EXPECT_EQ(make().answer, Answer::kUnreachable);
+  moved.info.set_id("the same");
+  EXPECT_EQ(make().answer, Answer::kShareFull);
+}
+
 TEST_F(HoldMaker, AsksAFourthEarlyIfTheBudgetAllowsAndCallsThatNoTrouble) {
   for (const char* name : {"a", "b"}) add(name);
   add("slow").sync_time = 400ms;
