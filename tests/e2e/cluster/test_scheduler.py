@@ -151,6 +151,20 @@ def test_segments_may_end_in_a_crash_or_a_full_hash(make_cluster):
             findings(cluster.json(*command, "--jobs=1", code=None))
 
 
+def test_a_later_segment_that_diverges_gives_the_commands_own_verdict(make_cluster, tmp_path):
+    cluster = make_cluster(recorders=3, gateways=1, workers=3)
+    game = world("int luck = 0;", """if (n == 850) luck = unrecorded_number();
+        for (volatile int work = 0; work < 500'000; work = work + 1) {}""",
+                 "int unrecorded_number() { tickrec::OutsideWorld outside; return getpid(); }",
+                 ["unistd.h"])
+    mark = mark_in(cluster, Workshop(tmp_path).build(game), 900)
+    in_pieces(cluster, "rerun", mark, "--from=0", "--to=849")
+    there, here = (cluster.json("rerun", mark, "--from=0", word, code=DIFFERS)
+                   for word in ("--workers", "--jobs=1"))
+    assert there["pieces"] and there["verdict"] == "diverged"
+    assert findings(there) == findings(here)
+
+
 @pytest.mark.skipif(not OLD_BUILD, reason="TICKREC_TEST_OLD_BUILD is not set")
 def test_commands_and_workers_of_the_last_release_work_with_new_ones(make_cluster):
     cluster = make_cluster(recorders=3, gateways=1, workers=2)
