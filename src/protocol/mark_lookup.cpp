@@ -10,6 +10,7 @@
 #include "format/window.hpp"
 #include "os/scope.hpp"
 #include "protocol/fetcher.hpp"
+#include "protocol/lookup/await_vouch.pb.h"
 #include "protocol/lookup/vouch.hpp"
 #include "protocol/spread.hpp"
 
@@ -94,10 +95,22 @@ class MarkLookup {
   const Match& match() const { return found_.matches(0); }
   bool is_confirmed() const { return standing_ && standing_->confirmed(); }
 
-  os::Task<> hear_ledger(os::Task<GetStanding::Reply> standing) {
+  os::Task<> give_holders_their_turn() {
     const os::Time latest = host_.loop.now() + kTimeToVouch;
-    while (caller_ == Locating::kCommand && pending_ > 0 && host_.loop.now() < latest)
-      co_await changed_.wait_until(latest);
+    while (pending_ > 0 && host_.loop.now() < latest) co_await changed_.wait_until(latest);
+    if (is_confirmed() || answers_.empty() || !is_new() || host_.loop.now() >= latest) co_return;
+    AwaitVouch question;
+    question.set_mark(mark_.bytes());
+    os::Group<bool, AwaitVouch::Reply> asking(host_.loop);
+    asking.add(true, call(host_, answers_.front().recorder().address(), question, kAnswerTime,
+                          lane_of(caller_)));
+    auto finished = co_await asking.next(latest);
+    if (finished && finished->outcome) take_vouch(finished->outcome->vouch());
+    changed_.notify();
+  }
+
+  os::Task<> hear_ledger(os::Task<GetStanding::Reply> standing) {
+    if (caller_ == Locating::kCommand) co_await give_holders_their_turn();
     while (!is_confirmed()) {
       os::Outcome<GetStanding::Reply> heard = co_await os::attempt(std::move(standing));
       if (is_confirmed()) co_return;

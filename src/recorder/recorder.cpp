@@ -278,7 +278,8 @@ class Recorder::Service {
     route(kServers, &Service::report_now);
     route(kServers, &Service::report_directly);
     route(kServers, &Service::relay);
-    route_to_member<ledger::FindLedger, protocol::ReadLedger, protocol::GetStanding>(kReaders);
+    route_to_member<ledger::FindLedger, protocol::ReadLedger, protocol::GetStanding,
+                    protocol::AwaitVouch>(kReaders);
     route_to_member<ledger::ConfirmMove, ledger::AdmitServer, ledger::Rebuild>(
         protocol::kOperators);
     route_to_member<ledger::Canvass, ledger::Submit, ledger::Pull, ledger::Watch,

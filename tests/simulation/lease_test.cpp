@@ -73,6 +73,11 @@ TEST_P(Leases, NewAndOldMarksAreConfirmedWithNoCallToTheLedger) {
   EXPECT_LT(slowest, 50ms);
 }
 
+TEST_P(Leases, NorDoesABurstOfMarksOnTheSameHoldersNeedOne) {
+  for (int press = 0; press < 30; ++press) EXPECT_TRUE(locate(save(0).id.hex())->confirmed());
+  EXPECT_EQ(calls["tickrec.protocol.GetStanding"], 0U);
+}
+
 TEST_P(Leases, AReleaseIsQuickWhileAllAreWellAndAnUndoBringsTheVouchBack) {
   ASSERT_EQ(vouching(), 3U);
   EXPECT_LT(time_to_release(), 200ms);

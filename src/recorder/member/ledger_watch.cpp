@@ -18,6 +18,7 @@ using ledger::Watch;
 
 // Between two calls that are made at once for a new mark, which is about to be looked up.
 constexpr os::Duration kHurryGap = 100ms;
+constexpr os::Duration kTimeForWord = 150ms;
 constexpr os::Duration kFirstPause = 10ms;
 // A keeper that has no leader may be cut off.
 constexpr os::Duration kLeaderlessPatience = 2s;
@@ -72,6 +73,16 @@ std::optional<protocol::Vouch> LedgerWatch::vouch_for(const MarkId& mark) const 
   auto vouch = format::parse<protocol::Vouch>(word->second, "a vouch");
   vouch.set_until_unix_ms(leased_until_unix_ms_);
   return vouch;
+}
+
+os::Task<std::optional<protocol::Vouch>> LedgerWatch::await_vouch(MarkId mark) {
+  const os::Time deadline = host_.loop.now() + kTimeForWord;
+  while (!vouches_.contains(mark) && (changed_.contains(mark) || being_sent_.contains(mark)) &&
+         has_lease() && host_.loop.now() < deadline) {
+    if (changed_.contains(mark)) stop_waiting_for_news();
+    co_await advanced_.wait_until(deadline);
+  }
+  co_return vouch_for(mark);
 }
 
 void LedgerWatch::take_lease(const Watch::Reply& reply, os::Time sent) {
@@ -150,10 +161,10 @@ os::Task<> LedgerWatch::run() {
     backoff.reset();
     watch_.set_heard(reply->number());
     being_sent_.clear();
+    advanced_.notify();
     if (!tells_all || reply->more()) continue;
     entry_ = reply->clock().entry();
     last_whole_call_ = call;
-    advanced_.notify();
     if (host_.loop.now() > leader_heard_ + kLeaderlessPatience) co_await seek_keeper_with_leader();
   }
 }

@@ -35,6 +35,8 @@ class LedgerWatch {
   // For a ledger that has gone back to an earlier entry.
   void start_over();
   std::optional<protocol::Vouch> vouch_for(const MarkId& mark) const;
+  // The same, once the keeper has answered for a new mark, if that is soon.
+  os::Task<std::optional<protocol::Vouch>> await_vouch(MarkId mark);
 
  private:
   os::Time time_with_sleep() const;

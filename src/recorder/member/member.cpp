@@ -547,6 +547,13 @@ os::Task<protocol::GetStanding::Reply> Member::answer(Caller, protocol::GetStand
   return ledger::read_standing(client_, MarkId(request.mark()));
 }
 
+os::Task<protocol::AwaitVouch::Reply> Member::answer(Caller, protocol::AwaitVouch request) {
+  std::optional<protocol::Vouch> vouch = co_await watch_->await_vouch(MarkId(request.mark()));
+  protocol::AwaitVouch::Reply reply;
+  if (vouch) *reply.mutable_vouch() = std::move(*vouch);
+  co_return reply;
+}
+
 os::Task<protocol::CatchUp::Reply> Member::answer(Caller caller, protocol::CatchUp request) {
   if (request.has_own_row()) {
     take_own_row(request.own_row(), request.entry());

@@ -2,6 +2,7 @@
 
 #include "protocol/access.hpp"
 #include "protocol/gateway.pb.h"
+#include "protocol/lookup/await_vouch.pb.h"
 #include "recorder/member/admission.hpp"
 #include "recorder/member/bin_purger.hpp"
 #include "recorder/member/founder.hpp"
@@ -71,6 +72,7 @@ class Member {
   os::Task<protocol::ReadLedger::Reply> answer(protocol::Caller caller,
                                                protocol::ReadLedger request);
   os::Task<protocol::GetStanding::Reply> answer(protocol::Caller, protocol::GetStanding request);
+  os::Task<protocol::AwaitVouch::Reply> answer(protocol::Caller, protocol::AwaitVouch request);
   os::Task<protocol::CatchUp::Reply> answer(protocol::Caller caller, protocol::CatchUp request);
   os::Task<PassJoin::Reply> answer(protocol::Caller, PassJoin request);
   void note_gateway() { has_heard_gateway_ = true; }

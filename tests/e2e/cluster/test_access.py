@@ -33,7 +33,7 @@ ALLOWED = {
         "FindDelegates": {"server"}, "Relay": {"server"}, "ReportDirectly": {"server"},
         "Attend": {"server"}, "CheckWorker": {"server"},
         "ledger.WatchMany": {"server"}, "ledger.RelayWatch": {"server"},
-        "ledger.RenewLease": {"server"},
+        "ledger.RenewLease": {"server"}, "AwaitVouch": READERS,
         "ledger.ConfirmMove": set(), "ledger.Rebuild": set()},  # Not without the cluster's key.
     "gateway": {
         "Place": ROLES, "LocateMark": READERS, "LocateSteps": READERS, "SearchMarks": READERS,
