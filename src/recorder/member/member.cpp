@@ -162,6 +162,7 @@ std::vector<os::Address> Member::with_seeds(std::vector<os::Address> addresses) 
 
 // One that has met nobody may be one of thousands.
 bool Member::knows_only_a_few() const {
+  if (others_.fleet_size() > 2 * kFewRecorders) return false;
   const std::vector<os::Address> met = others_.all();
   return !met.empty() && with_seeds(met).size() <= kFewRecorders;
 }
