@@ -8,18 +8,20 @@
 namespace tickrec::recorder {
 namespace {
 
-constexpr os::Duration kPeriod = std::chrono::seconds(1);
+constexpr os::Duration kShortestPause = std::chrono::seconds(1);
 // A press may be waiting.
 constexpr os::Duration kAnswerTime = std::chrono::milliseconds(500);
 
 }  // namespace
 
 Admission::Admission(os::Loop& loop, const protocol::RecorderInfo& self, Standing& standing,
-                     ledger::Client& client, std::function<void()> on_change)
+                     ledger::Client& client, std::function<os::Duration()> pause,
+                     std::function<void()> on_change)
     : loop_(loop),
       self_(self),
       standing_(standing),
       client_(client),
+      pause_(std::move(pause)),
       on_change_(std::move(on_change)),
       asked_(loop),
       tasks_(loop) {
@@ -61,7 +63,9 @@ os::Task<> Admission::keep_asking() {
       on_change_();
     }
     asked_.notify();
-    co_await client_.moved().wait_until(has_asked_ ? loop_.now() + kPeriod : os::kNever);
+    const os::Time next =
+        has_asked_ ? loop_.now() + std::max(kShortestPause, pause_()) : os::kNever;
+    co_await client_.moved().wait_until(next);
   }
 }
 

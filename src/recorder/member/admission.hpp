@@ -11,8 +11,10 @@ namespace tickrec::recorder {
 class Admission {
  public:
   // All of these must outlive it. `on_change` is called when it starts to wait, or is admitted.
+  // `pause` is between its questions to the keepers.
   Admission(os::Loop& loop, const protocol::RecorderInfo& self, Standing& standing,
-            ledger::Client& client, std::function<void()> on_change);
+            ledger::Client& client, std::function<os::Duration()> pause,
+            std::function<void()> on_change);
 
   // By the ledger that the recorder knows of.
   bool is_given() const;
@@ -35,6 +37,7 @@ class Admission {
   const protocol::RecorderInfo& self_;
   Standing& standing_;
   ledger::Client& client_;
+  std::function<os::Duration()> pause_;
   std::function<void()> on_change_;
   bool has_asked_ = false;
   os::Signal asked_;

@@ -24,9 +24,8 @@ constexpr os::Duration kOpenPatience = 100ms;
 constexpr os::Duration kSearchPeriod = 2s;
 constexpr os::Duration kCalmSearchPeriod = 30s;
 constexpr os::Duration kFirstSearchPause = 20ms;
-// All the recorders of a fleet together ask the keepers whether they have gone back only this
-// often.
-constexpr os::Duration kFleetsRollbackPeriod = 30ms;
+// If all the recorders of a fleet keep asking the keepers, one call comes in this time (rule 37).
+constexpr os::Duration kFleetsCallPeriod = 30ms;
 constexpr size_t kFewRecorders = 16;
 constexpr int kMostFarAsked = 8;
 constexpr int64_t kCalendarNoteGapMs = 60'000;
@@ -54,6 +53,7 @@ Member::Member(os::Host& host, const RecorderOptions& options, protocol::Gatekee
       keeper_(host, ledger_options_, options.copies, self, options.data, space_, client_),
       row_changed_(host.loop),
       admission_(host.loop, self, standing_, client_,
+                 std::bind_front(&Member::pause_before_asking_keepers, this),
                  [this] {
                    row_changed_.notify();
                    store_.changes.hurry();
@@ -187,6 +187,10 @@ std::vector<os::Address> Member::to_search() const {
   return {addresses[host_.random.below(addresses.size())]};
 }
 
+os::Duration Member::pause_before_asking_keepers() const {
+  return host_.random.up_to(2 * kFleetsCallPeriod * others_.fleet_size());
+}
+
 ledger::Options Member::ledger_options() const {
   ledger::Options options = options_.ledger;
   options.has_other_duties = [this](const os::Address& address) {
@@ -311,7 +315,7 @@ os::Task<> Member::keep_looking() {
     const bool is_calm = now < leader_heard_ + kSearchPeriod;
     const bool is_in_doubt = !is_calm || standing_.stored().entry() > watch_->entry();
     if (!is_in_doubt || next_check == os::Time::min())
-      next_check = now + host_.random.up_to(2 * kFleetsRollbackPeriod * others_.fleet_size());
+      next_check = now + pause_before_asking_keepers();
     if (standing_.is_fenced() || (is_calm && now < searched + kCalmSearchPeriod)) continue;
     searched = now;
     co_await client_.search();

@@ -82,6 +82,7 @@ class Member {
   bool knows_only_a_few() const;
   std::optional<std::vector<os::Address>> founders() const;
   std::vector<os::Address> to_search() const;
+  os::Duration pause_before_asking_keepers() const;
   ledger::Options ledger_options() const;
   void take_cluster_row(const protocol::LedgerRow& row, uint64_t entry);
   void take_own_row(std::optional<BytesView> value, uint64_t entry);

@@ -42,11 +42,14 @@ Fleet::Fleet(sim::Universe& in, unsigned machine_count, os::Duration head_start)
   }
   for (Machine& machine : machines) {
     add_servers(machine);
-    const os::Duration delay = machine.is_seed || machine.has_gateway ? 0s : head_start;
-    for (Node& node : machine.servers) {
-      starts_.push_back(universe.scheduler.after(delay + universe.random().up_to(kStartTime),
-                                                 [this, &node] { start(node); }));
-    }
+    start_soon(machine, machine.is_seed || machine.has_gateway ? 0s : head_start);
+  }
+}
+
+void Fleet::start_soon(Machine& machine, os::Duration delay) {
+  for (Node& node : machine.servers) {
+    starts_.push_back(universe.scheduler.after(delay + universe.random().up_to(kStartTime),
+                                               [this, &node] { start(node); }));
   }
 }
 
@@ -107,6 +110,15 @@ void Fleet::destroy(Machine& machine) {
 void Fleet::restart(Machine& machine) {
   machine.is_away = false;
   for (Node& node : machine.servers) start(node);
+}
+
+void Fleet::restart_all() {
+  for (Machine& machine : machines) {
+    if (machine.is_away) continue;
+    machine.was_harmed = true;
+    for (Node& node : machine.servers) node.process.reset();
+    start_soon(machine, 0s);
+  }
 }
 
 void Fleet::cut_off(Machine& machine) {

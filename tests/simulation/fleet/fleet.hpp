@@ -31,10 +31,12 @@ class Fleet {
   // One that is in reach, and has no gateway.
   Machine& any_machine();
 
-  // These three strike servers alone, so a machine's rooms go on.
+  // These four strike servers alone, so a machine's rooms go on.
   void crash(Machine& machine);
   void destroy(Machine& machine);
   void restart(Machine& machine);
+  // Of all that are in reach. Their servers start again within a second.
+  void restart_all();
   void cut_off(Machine& machine);
   void reconnect(Machine& machine);
   // Why each server that has stopped by itself did so.
@@ -47,6 +49,7 @@ class Fleet {
  private:
   void add_servers(Machine& machine);
   void start(Node& node);
+  void start_soon(Machine& machine, os::Duration delay);
 
   protocol::Settings settings_;
   std::map<std::string, Machine*> by_name_;

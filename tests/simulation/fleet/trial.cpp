@@ -21,6 +21,7 @@ constexpr double kAnswerSeconds = 10;
 constexpr double kPartOfRoomsMoved = 0.02;
 constexpr double kVerifiedPerSecond = 30;
 constexpr os::Duration kTimeToList = 10s;
+constexpr os::Duration kTimeToRecover = 30s;
 
 double packets_at_rest(Role role) {
   if (role == Role::kGateway) return 1000;
@@ -41,8 +42,8 @@ class Trial {
       : plan_(plan), out_(out), universe_(seed) {}
 
   Verdict run() {
-    static constexpr std::array kPhases{&Trial::start, &Trial::rest, &Trial::verify_backlog,
-                                        &Trial::burst, &Trial::strike};
+    static constexpr std::array kPhases{&Trial::start, &Trial::rest,   &Trial::verify_backlog,
+                                        &Trial::burst, &Trial::strike, &Trial::restart_all};
     start();
     for (auto phase = static_cast<size_t>(std::max(plan_.first_phase, Phase::kRest));
          phase <= static_cast<size_t>(plan_.last_phase); ++phase)
@@ -52,7 +53,7 @@ class Trial {
     at_most("rooms' moves from healthy recorders", traffic_.needless_moves(),
             kPartOfRoomsMoved * plan_.rooms);
     check_lists();
-    if (plan_.last_phase == Phase::kFaults) check_copies();
+    if (!destroyed_.empty()) check_copies();
     for (const std::string& failure : fleet_.failures())
       verdict_.violations.push_back("a server stopped: " + failure);
     return verdict_;
@@ -120,6 +121,18 @@ class Trial {
     for (Machine* machine : cut_off) fleet_.reconnect(*machine);
     press_for(10s, "partition");
     print("faults", census);
+  }
+
+  void restart_all() {
+    fleet_.restart_all();
+    const Census census(fleet_);
+    founded_s_ = INFINITY;
+    tasks_.spawn(watch_ledger(universe_.now()));
+    universe_.run_for(kTimeToRecover);
+    tasks_.cancel();
+    print("outage", census);
+    at_most("seconds until the ledger takes changes again", founded_s_, kFoundingSeconds);
+    press_for(10s, "after the outage");
   }
 
   std::vector<Machine*> strike_some(unsigned count, void (Fleet::*fault)(Machine&)) {
@@ -274,11 +287,8 @@ class Trial {
 }  // namespace
 
 std::map<std::string, Phase> phases_by_name() {
-  return {{"start", Phase::kStart},
-          {"rest", Phase::kRest},
-          {"backlog", Phase::kBacklog},
-          {"burst", Phase::kBurst},
-          {"faults", Phase::kFaults}};
+  return {{"start", Phase::kStart}, {"rest", Phase::kRest},     {"backlog", Phase::kBacklog},
+          {"burst", Phase::kBurst}, {"faults", Phase::kFaults}, {"outage", Phase::kOutage}};
 }
 
 Verdict run_trial(uint64_t seed, const Plan& plan, std::FILE* out) {

@@ -13,6 +13,7 @@ enum class Phase : uint8_t {
   kBacklog,  // Old marks are verified, beside ten presses a second.
   kBurst,    // 500 presses in a second, as one machine in fifty crashes for 30 s.
   kFaults,   // Two holders of a new mark are destroyed, and one machine in twenty is cut off.
+  kOutage,   // Every server crashes, and all come back together.
 };
 std::map<std::string, Phase> phases_by_name();
 
