@@ -3,6 +3,8 @@
 #include <ranges>
 
 #include "ledger/client.hpp"
+#include "ledger/keepers.hpp"
+#include "ledger/recovery.hpp"
 #include "ledger/rows.hpp"
 #include "simulation/fleet/census.hpp"
 #include "simulation/fleet/traffic.hpp"
@@ -42,8 +44,9 @@ class Trial {
       : plan_(plan), out_(out), universe_(seed) {}
 
   Verdict run() {
-    static constexpr std::array kPhases{&Trial::start, &Trial::rest,   &Trial::verify_backlog,
-                                        &Trial::burst, &Trial::strike, &Trial::restart_all};
+    static constexpr std::array kPhases{&Trial::start,  &Trial::rest,   &Trial::verify_backlog,
+                                        &Trial::burst,  &Trial::strike, &Trial::restart_all,
+                                        &Trial::rebuild};
     start();
     for (auto phase = static_cast<size_t>(std::max(plan_.first_phase, Phase::kRest));
          phase <= static_cast<size_t>(plan_.last_phase); ++phase)
@@ -125,14 +128,34 @@ class Trial {
 
   void restart_all() {
     fleet_.restart_all();
+    recover_from("outage");
+  }
+
+  void rebuild() {
+    const std::vector<os::Address>& seeds = fleet_.settings().recorders;
+    ledger::Client client(auditor_.host(), [&] { return seeds; });
+    auditor_.run(client.search());
+    for (const auto& seat : client.keepers().seats() | std::views::drop(ledger::kMostBadDisks))
+      fleet_.destroy(fleet_.machine_at(seat.address()));
+    universe_.run_for(5s);
+    sim::Process desk(universe_, "operations", protocol::Role::kOperator);
+    const auto sign = [](BytesView order) { return os::sign(order, sim::authority().private_key); };
+    const ledger::RebuildResult result =
+        desk.run(ledger::rebuild_ledger(desk.host(), {"operator/operations", sign}, seeds));
+    verdict_.reached["the ledger was rebuilt"] = result.was_needed ? 1 : 0;
+    recover_from("rebuild");
+  }
+
+  void recover_from(const std::string& disaster) {
     const Census census(fleet_);
     founded_s_ = INFINITY;
     tasks_.spawn(watch_ledger(universe_.now()));
     universe_.run_for(kTimeToRecover);
     tasks_.cancel();
-    print("outage", census);
-    at_most("seconds until the ledger takes changes again", founded_s_, kFoundingSeconds);
-    press_for(10s, "after the outage");
+    print(disaster, census);
+    at_most("seconds until the ledger takes changes after the " + disaster, founded_s_,
+            kFoundingSeconds);
+    press_for(10s, "after the " + disaster);
   }
 
   std::vector<Machine*> strike_some(unsigned count, void (Fleet::*fault)(Machine&)) {
@@ -287,8 +310,9 @@ class Trial {
 }  // namespace
 
 std::map<std::string, Phase> phases_by_name() {
-  return {{"start", Phase::kStart}, {"rest", Phase::kRest},     {"backlog", Phase::kBacklog},
-          {"burst", Phase::kBurst}, {"faults", Phase::kFaults}, {"outage", Phase::kOutage}};
+  return {{"start", Phase::kStart},    {"rest", Phase::kRest},     {"backlog", Phase::kBacklog},
+          {"burst", Phase::kBurst},    {"faults", Phase::kFaults}, {"outage", Phase::kOutage},
+          {"rebuild", Phase::kRebuild}};
 }
 
 Verdict run_trial(uint64_t seed, const Plan& plan, std::FILE* out) {

@@ -14,6 +14,7 @@ enum class Phase : uint8_t {
   kBurst,    // 500 presses in a second, as one machine in fifty crashes for 30 s.
   kFaults,   // Two holders of a new mark are destroyed, and one machine in twenty is cut off.
   kOutage,   // Every server crashes, and all come back together.
+  kRebuild,  // Most keepers are destroyed, and an operator rebuilds the ledger.
 };
 std::map<std::string, Phase> phases_by_name();
 
