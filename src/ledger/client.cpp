@@ -206,7 +206,7 @@ os::Task<> Client::search() {
 os::Task<> Client::compare_with(std::vector<os::Address> recorders, bool always) {
   FindLedger question;
   // Word of a ledger that is gone would keep empty recorders from founding one.
-  if (always || (!leader_.empty() && keepers_.established()) || has_lasting_rival())
+  if (always || !leader_.empty() || has_lasting_rival())
     *question.mutable_known()->mutable_keepers() = keepers_;
   if (const Keepers rival = std::exchange(rival_, {}); rival.established() && disputes(rival)) {
     *question.mutable_disputed() = rival.lineage();

@@ -58,8 +58,7 @@ os::Task<> Founder::consider_founding(std::vector<os::Address> founders) {
   if (known.has_lineage()) {
     if (std::exchange(waited_for_, known.lineage()) != known.lineage())
       wanted_since_ = host_.loop.now();
-    FindLedger question;
-    question.set_would_found(true);
+    const FindLedger question;
     auto founder = co_await os::attempt(
         protocol::call(host_, client_.any_keeper(0), question, ledger::kAnswerTime));
     if (founder) client_.learn(founder->known());
@@ -86,12 +85,10 @@ os::Task<> Founder::consider_founding(std::vector<os::Address> founders) {
     co_return;
   co_await keeper_.found();
   wanted_since_ = host_.loop.now();
-  co_await tell_a_few(std::move(founders));
+  co_await invite_a_few(std::move(founders));
 }
 
-// They all join and watch it while it is alone, so it tells those whose turns come next, and enough
-// others to choose keepers from.
-os::Task<> Founder::tell_a_few(std::vector<os::Address> founders) {
+os::Task<> Founder::invite_a_few(std::vector<os::Address> founders) {
   std::ranges::sort(founders, {}, key_of);
   std::vector<os::Address> others = others_.recorders();
   std::ranges::stable_partition(
@@ -100,20 +97,12 @@ os::Task<> Founder::tell_a_few(std::vector<os::Address> founders) {
   others.resize(std::min(others.size(), kMostAskedAtOnce - founders.size()));
   std::set<os::Address> told(founders.begin(), founders.end());
   told.insert(others.begin(), others.end());
-  co_await tell(std::move(told));
-}
-
-os::Task<> Founder::tell_all() {
-  const std::vector<os::Address> all = others_.recorders();
-  return tell({all.begin(), all.end()});
-}
-
-os::Task<> Founder::tell(std::set<os::Address> recorders) {
   Poll poll;
   *poll.question.mutable_known() = keeper_.whereabouts();
+  poll.question.set_invites(true);
   poll.asked.insert(self_.address());
   const std::set<os::Address> no_witnesses;
-  co_await ask(std::move(recorders), no_witnesses, poll);
+  co_await ask(std::move(told), no_witnesses, poll);
 }
 
 os::Task<Founder::Witnesses> Founder::find_witnesses() {
@@ -158,7 +147,6 @@ os::Task<Founder::Poll> Founder::ask_all(std::set<os::Address> witnesses) {
 
 os::Task<> Founder::ask(std::set<os::Address> recorders, const std::set<os::Address>& witnesses,
                         Poll& poll) {
-  poll.question.set_would_found(true);
   os::Group<os::Address, FindLedger::Reply> calls(host_.loop);
   for (auto next = recorders.begin();;) {
     for (; next != recorders.end() && calls.pending() < kMostAskedAtOnce; ++next) {

@@ -27,12 +27,12 @@ class Founder {
   Founder(os::Host& host, const protocol::RecorderInfo& self, unsigned copies,
           const Standing& standing, ledger::Client& client, ledger::Keeper& keeper, Others others);
 
-  // Of a ledger that has just been rebuilt here.
-  os::Task<> tell_all();
+  // To a ledger that has just been founded or rebuilt here: enough to choose keepers from, and
+  // those of `founders` whose turns come first, in case this one dies.
+  os::Task<> invite_a_few(std::vector<os::Address> founders);
 
  private:
   struct Poll {
-    // Only a founder names its ledger in it, or all that others poll would rush to join.
     ledger::FindLedger question;
     std::set<std::string> machines;  // These two are of those that answered, and this recorder.
     std::set<os::Address> addresses;
@@ -49,8 +49,6 @@ class Founder {
 
   os::Task<> run();
   os::Task<> consider_founding(std::vector<os::Address> founders);
-  os::Task<> tell_a_few(std::vector<os::Address> founders);
-  os::Task<> tell(std::set<os::Address> recorders);
   os::Task<Witnesses> find_witnesses();
   os::Task<Poll> ask_all(std::set<os::Address> witnesses);
   os::Task<> ask(std::set<os::Address> recorders, const std::set<os::Address>& witnesses,

@@ -27,7 +27,7 @@ Joiner::Joiner(os::Host& host, const protocol::RecorderInfo& self, ledger::Clien
 }
 
 os::Task<uint64_t> Joiner::submit(ledger::Join join) {
-  // Only the few that a founder has told know of its ledger, and it is waiting for them.
+  // Only a few come to a founder, and it is waiting for them.
   if (delegates_.stretches() == 0 || !client_.keepers().established() || join.has_old_records())
     co_return co_await send_alone(std::move(join));
   const std::optional<os::Address> delegate = delegates_.current();

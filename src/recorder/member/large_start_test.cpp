@@ -22,8 +22,7 @@ struct LargeStart : ::testing::Test, Cluster {
     }
     for (int i = 0; i < kMachines; ++i) add_stopped().options.notes = "/cache";
     universe.wires.on_request = [this](const sim::Wires::Request& call) {
-      const auto search = protocol::request_in<ledger::FindLedger>(call.payload);
-      if (search && search->would_found()) pollers.insert(call.from);
+      if (protocol::request_in<ledger::NameWitnesses>(call.payload)) pollers.insert(call.from);
       const auto submit = protocol::request_in<ledger::Submit>(call.payload);
       if (submit && submit->has_change() && call.from.starts_with('m')) joiners.insert(call.from);
     };
@@ -82,14 +81,13 @@ TEST_F(LargeStart, WaitsForASilentSeedAndAsksLittleElseMeanwhile) {
   add_all();
   start_from(1);
   EXPECT_FALSE(confirms_to_a_newcomer());
-  size_t others_polled = 0;
+  size_t questions = 0;
   universe.wires.on_reply = [&](const sim::Wires::Request& call, const Bytes&) {
-    const auto search = protocol::request_in<ledger::FindLedger>(call.payload);
-    others_polled += search && search->would_found() ? 1 : 0;
+    questions += protocol::request_in<ledger::FindLedger>(call.payload) ? 1 : 0;
   };
   universe.run_for(30s);
   universe.wires.on_reply = nullptr;
-  EXPECT_EQ(others_polled, 0U);
+  EXPECT_LE(questions, 31U * kMachines);  // Each recorder asks one link a second.
   machines()[0].start();
   EXPECT_TRUE(eventually([&] { return all_have_joined(); }, 20s));
 }

@@ -129,6 +129,11 @@ os::Task<> LedgerWatch::run() {
       co_await client_.moved().wait();
       continue;
     }
+    if (const os::Time turn = owner_.turn(); host_.loop.now() < turn) {
+      keeper_.clear();
+      co_await client_.moved().wait_until(turn);
+      continue;
+    }
     if (keeper != keeper_ || lineage_ != client_.keepers().lineage()) start_anew(keeper);
     const Watch request = next_request();
     const bool tells_all = changed_.empty();

@@ -20,6 +20,8 @@ class LedgerWatch {
     std::function<void(const protocol::LedgerRow&, uint64_t entry)> on_cluster_row;
     // From a keeper that hears its leader.
     std::function<void(const protocol::LedgerClock&)> on_clock;
+    // It calls no keeper before this time. Asked again whenever the keepers change.
+    std::function<os::Time()> turn;
   };
 
   // All of these must outlive it.

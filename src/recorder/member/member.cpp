@@ -87,7 +87,8 @@ void Member::start() {
   });
   watch_.emplace(host_, store_, self_, standing_, client_, watch_route_,
                  LedgerWatch::Owner{std::bind_front(&Member::take_cluster_row, this),
-                                    std::bind_front(&Member::note_clock, this)});
+                                    std::bind_front(&Member::note_clock, this),
+                                    std::bind_front(&Member::turn, this)});
   joiner_.emplace(host_, self_, client_, others_.delegates());
   purger_.emplace(host_.loop, store_, client_, *watch_);
   if (standing_.is_fenced()) log::warning("the recorder is fenced", "why", standing_.why_fenced());
@@ -189,6 +190,18 @@ std::vector<os::Address> Member::to_search() const {
 
 os::Duration Member::pause_before_asking_keepers() const {
   return host_.random.up_to(2 * kFleetsCallPeriod * others_.fleet_size());
+}
+
+// Rule 37. A fleet would swamp a keeper that is alone, after a founding or a rebuild, and it could
+// then recruit nobody. So it invites a few, and the rest come slowly until there are more keepers.
+os::Time Member::turn() {
+  const ledger::Keepers& keepers = client_.keepers();
+  if (keepers.seats_size() >= ledger::fewest_keepers(options_.copies) || !is_in_large_fleet() ||
+      ledger::seat_of(keepers, self_) >= 0)
+    return os::Time::min();
+  if (turn_.lineage != keepers.lineage())
+    turn_ = {keepers.lineage(), host_.loop.now() + pause_before_asking_keepers()};
+  return turn_.time;
 }
 
 ledger::Options Member::ledger_options() const {
@@ -357,12 +370,17 @@ os::Task<> Member::keep_joined() {
 
 os::Task<> Member::join() {
   const StoredStanding& stored = standing_.stored();
-  if (standing_.is_fenced() || !stored.keepers().has_lineage() || admission_.is_needed()) co_return;
+  if (standing_.is_fenced() || !stored.keepers().has_lineage() || admission_.is_needed() ||
+      host_.loop.now() < turn())
+    co_return;
   if (stored.moved() && stored.row().joined() &&
       stored.row().recorder().address() != self_.address()) {
     ledger::Change change;
     change.mutable_move()->set_recorder(self_.id());
     change.mutable_move()->set_address(self_.address());
+    if (std::exchange(has_proposed_move_, true) && is_in_large_fleet())
+      co_await os::sleep(host_.loop, pause_before_asking_keepers());
+    if (standing_.is_fenced()) co_return;
     const ledger::Client::Changed changed = co_await client_.change(change.SerializeAsString());
     co_await await_row(changed.entry);
   }
@@ -377,6 +395,9 @@ os::Task<> Member::join() {
     const uint64_t entry = co_await joiner_->submit(std::move(join));
     co_await await_row(entry);
   }
+  // After a rebuild, every recorder owes its records at once.
+  if (stored.owes_records() && is_in_large_fleet())
+    co_await os::sleep(host_.loop, pause_before_asking_keepers());
   if (standing_.is_fenced() ||
       !(stored.has_old_records() || stored.owes_records() || stored.row().awaited()))
     co_return;
@@ -418,6 +439,11 @@ void Member::require_unfenced() const {
 os::Task<ledger::FindLedger::Reply> Member::answer(Caller caller, ledger::FindLedger request) {
   const bool is_server = caller.role == protocol::Role::kServer;
   if (is_server && !standing_.is_fenced()) client_.learn(request.known());
+  if (is_server && request.invites() &&
+      request.known().keepers().lineage() == client_.keepers().lineage()) {
+    turn_ = {client_.keepers().lineage(), os::Time::min()};
+    client_.moved().notify();
+  }
   if (is_server && request.has_disputed()) keeper_.hear_dispute(request.disputed());
   ledger::FindLedger::Reply reply;
   *reply.mutable_known() = keeper_.whereabouts();
@@ -429,10 +455,6 @@ os::Task<ledger::FindLedger::Reply> Member::answer(Caller caller, ledger::FindLe
     reply.set_was_at(standing_.stored().home());
   }
   if (!is_server) co_await require_keeper();
-  // A fleet would swamp a founder before it had recruited. It tells the few that it needs.
-  if (const ledger::Keepers& known = client_.keepers();
-      is_server && !known.established() && !request.would_found() && !knows_only_a_few())
-    reply.mutable_known()->clear_keepers();
   reply.set_whole(keeper_.storage().is_whole());
   if (is_server) co_return reply;
   if (!keeper_.storage().rows().cells().empty()) *reply.mutable_head() = keeper_.newest_head();
@@ -536,7 +558,7 @@ os::Task<ledger::Rebuild::Reply> Member::answer(Caller caller, ledger::Rebuild r
   const auto order = format::parse<ledger::Rebuild::Order>(request.order(), "the order");
   if (order.recorder() != self_.id()) fail(Cause::kRefused, "the order is for another recorder");
   co_await keeper_.rebuild(order.replaces(), gatekeeper_.now_unix_ms());
-  tasks_.spawn(founder_->tell_all());
+  tasks_.spawn(founder_->invite_a_few({}));
   co_return ledger::Rebuild::Reply();
 }
 

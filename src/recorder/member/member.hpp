@@ -82,7 +82,9 @@ class Member {
   bool knows_only_a_few() const;
   std::optional<std::vector<os::Address>> founders() const;
   std::vector<os::Address> to_search() const;
+  bool is_in_large_fleet() const { return others_.delegates().stretches() > 0; }
   os::Duration pause_before_asking_keepers() const;
+  os::Time turn();
   ledger::Options ledger_options() const;
   void take_cluster_row(const protocol::LedgerRow& row, uint64_t entry);
   void take_own_row(std::optional<BytesView> value, uint64_t entry);
@@ -117,6 +119,11 @@ class Member {
   os::Time moves_awaited_until_ = os::Time::min();
   bool may_have_missed_news_ = false;  // It was a member before it started.
   bool has_heard_gateway_ = false;     // Since end_set_up() last looked.
+  bool has_proposed_move_ = false;
+  struct {
+    ledger::Lineage lineage;
+    os::Time time;
+  } turn_;  // To call that ledger while it has too few keepers.
   bool is_catching_up_ = false;
   os::Signal caught_up_{host_.loop};
   os::Time leader_heard_ = os::Time::min();
