@@ -1,6 +1,8 @@
 """Fixtures for black-box tests on real processes. harness.py has what they return."""
 import contextlib
+import itertools
 import os
+import re
 import shutil
 import signal
 import uuid
@@ -20,6 +22,7 @@ signal.signal(signal.SIGHUP, signal.SIG_DFL)
 # All that this process starts inherit it, and no other, not even another worker of the same run.
 OWNER = "E2E_TEST_OWNER"
 os.environ[OWNER] = uuid.uuid4().hex
+FOLDER_NUMBERS = itertools.count()
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -37,6 +40,13 @@ def delete_folders_unless_failed(request, tmp_path_factory):
     if request.session.testsfailed == failures_before:
         for folder in set(base.iterdir()) - folders_before:
             shutil.rmtree(folder, ignore_errors=True)  # It refuses pytest's own links.
+
+
+@pytest.fixture
+def tmp_path(request, tmp_path_factory):
+    """Pytest would reuse a deleted folder's name, while an uplink may still write there."""
+    name = re.sub(r"\W", "_", request.node.name)[:26]
+    return tmp_path_factory.mktemp(f"{name}-{next(FOLDER_NUMBERS)}", numbered=False)
 
 
 @pytest.fixture(autouse=True)
