@@ -1,4 +1,4 @@
-"""A young room sends its recipe, and workers make step 0 for their machines' recorders (rule 44)."""
+"""A young room sends its recipe, and each recorder's own worker makes step 0 (rule 44)."""
 import contextlib
 import os
 from pathlib import Path
@@ -39,8 +39,8 @@ def expect_rerun(cluster, room, *target):
 
 
 def base_bytes(recorders):
-    return sum(file.stat().st_size for recorder in recorders
-               for lane in ("checkpoints", "kept-objects") for file in recorder.data.glob(f"*.{lane}"))
+    return sum(file.stat().st_size for recorder in recorders for file in recorder.data.iterdir()
+               if file.suffix in (".checkpoints", ".kept-objects"))
 
 
 def leave_only_a_recipe(cluster):
