@@ -34,7 +34,7 @@ A cheaper codec does not pay. Levels -1, -7 and -20 took 66, 51 and 33 ms, for 2
 | **Store a `RECIPE` piece with step 0's hash, and make the base for its first reader** | Chosen. Older commands and gateways see an ordinary base |
 | A sandboxed child of the recorder, in place of a worker | Simpler, but a recorder's machine would run rooms' code that its operator never allowed |
 | Every first base waits 30 s for a press | Rejected by arithmetic: 3% of ordinary presses would then need a base made, and their p99 must be 300 ms |
-| **It waits only where most rooms end young** | Chosen. Each recorder counts for itself |
+| **It waits only where most rooms end young** | Chosen. Each recorder counts for itself. At first the count never aged, so a crowd that followed a batch of short rooms would have waited, and then sent all its bases at once |
 | Trust a build once its recipe has worked | Rejected: a room that differs by its config would lose its history with no fault at all |
 | All three try every recipe | It costs 240 ms a room. One tries the session's, and the others only the build's |
 

@@ -119,7 +119,9 @@ os::Task<> FirstBase::run() {
   bool is_making = false;
   bool has_warned = false;
   while (state_ == State::kWithheld && !object_sender_.has_recipe_failed()) {
-    const bool may_stay_away = !session_.recipe.is_pressed && (session_.ended || are_rooms_short_);
+    const bool may_end_soon =
+        are_rooms_short_ && session_.now() < session_.opened + protocol::kShortLife;
+    const bool may_stay_away = !session_.recipe.is_pressed && (session_.ended || may_end_soon);
     if (may_stay_away && session_.ended && is_proven()) co_return;
     if (!is_young(session_, history_) || (session_.ended && !may_stay_away)) break;
     if (!may_stay_away) session_.want_first_base();
@@ -130,7 +132,8 @@ os::Task<> FirstBase::run() {
     } else if (has_build_ && session_.recipe.is_pressed) {
       if (!std::exchange(has_warned, true)) tasks_.spawn(warn_of_press());
     }
-    co_await history_.grew().wait_until(session_.opened + protocol::kYouth);
+    co_await history_.grew().wait_until(session_.opened +
+                                        (may_end_soon ? protocol::kShortLife : protocol::kYouth));
   }
   offer();
 }

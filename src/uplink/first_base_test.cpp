@@ -222,14 +222,25 @@ TEST(FirstBase, IsPackedAfterAGapSoThatAnotherCanFollow) {
   rig.expect_rerun(rig.pieces_on({"r0:1"}), {Step(), Step(20)}, {"r0:1"});
 }
 
-TEST(FirstBase, WaitsNoLongerThanItsRoomIsYoung) {
+TEST(FirstBase, IsMadeOnceItsRoomHasOutlivedTheShortOnes) {
   YoungRoom rig;
   rig.let_other_rooms_end_young();
+  for (FakeWorker* worker : rig.workers) worker->time_for_call = 2s;
   rig.start_uplink();
-  rig.play(22s);
+  rig.play(14s);
+  EXPECT_LT(rig.bytes_sent, 2 * kFewBytes);
   rig.worker_processes.clear();
   for (const os::Address& recorder : rig.options.recorders)
     EXPECT_GT(rig.steps_to_rerun(recorder), 0);
+}
+
+TEST(FirstBase, DoesNotWaitBecauseOfShortRoomsThatAreLongGone) {
+  YoungRoom rig;
+  rig.let_other_rooms_end_young();
+  rig.universe.run_for(6s);
+  rig.start_uplink();
+  rig.play(2s);
+  EXPECT_GT(rig.keys_made(), 0);
 }
 
 // With no workers, a room sends its base at once.

@@ -4,7 +4,9 @@
 
 namespace tickrec::protocol {
 
-// No first base waits for longer than this, whether for a press or for a worker's idle time.
+// Where most rooms end sooner than this, a first base waits so long to see whether its own does.
+constexpr std::chrono::seconds kShortLife{10};
+// What no worker has had idle time to make by then is sent.
 constexpr std::chrono::seconds kYouth{20};
 
 }  // namespace tickrec::protocol
