@@ -19,6 +19,9 @@ The files' meanings are from the kernel's `cgroup-v2.rst`, `cgroup-v1/*.rst` and
 Jobs, scanners, job threads, later segments and a worker's spare cores all go by it. `batch` and `rebase` also wait for a `MemoryTurn`, of 2.25 worlds for each play. The batch above now peaks at 829 MB.
 Under a limit, so do a worker's plays and verifications, and a sweep's pieces. Plays are processes, so a turn is a lock on bytes of one shared file, which the kernel frees if the play is killed.
 
+A worker's spare cores were at first only capped by its quota. On a full machine of 32 cores, the other worker then also offered about a tenth of a core, and the batch was shared evenly: 43 s against 4.4 s.
+So a worker now counts at least 5% of each core that it may run on.
+
 ## Pacing the uplink
 
 A quota is spent by whoever runs first, and then the whole group stops until the period ends. Niceness changes nothing. The uplink packs on several threads, and so can spend a period's slack in a few milliseconds.

@@ -38,7 +38,11 @@ void SpareCores::measure() {
   const Reading now = read();
   if (now.all_s <= last_.all_s) return;
   const double lately = (now.idle_or_own_s - last_.idle_or_own_s) / (now.all_s - last_.all_s);
-  count_ = std::midpoint(count_, std::clamp(lately, 0.0, usable_cores()));
+  // Its priority gets it this much of each busy core. A full machine of many cores would otherwise
+  // seem no better than a worker with a small quota.
+  constexpr double kLeastOfACore = 0.05;
+  count_ =
+      std::midpoint(count_, std::min(std::max(lately, kLeastOfACore * now.cores), usable_cores()));
   last_ = now;
 }
 
