@@ -20,4 +20,4 @@ Files, terminals and older kernels' pipes refuse `RWF_NOWAIT`. There the caller 
 
 **Cost.** A thread for a second after each line to a file. A process whose log is stalled takes a second longer to exit. What the game itself prints still blocks the game.
 
-**Test.** `src/base/log_output_test.cpp`, with a pipe, a socket and a terminal. With the old log each of them hangs.
+**Test.** `src/base/log_output_test.cpp`, with a pipe, a socket and a terminal.
