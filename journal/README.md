@@ -110,6 +110,8 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [A gateway that falls behind](overload.md)
 - [One budget and one detector](one-budget.md)
 - [Rooms stay with their recorders, and do not crowd](staying-put.md)
+- [Reports go through delegates](delegates.md)
+- [Holders order verification](verification.md)
 - [Repair that is fast for marks and sparing with history](repair.md)
 - [One repair planner, and a scrub that puts marks first](one-repair-planner.md)
 - [Showing an old session](showing-old-sessions.md)

@@ -57,7 +57,9 @@ class Bench {
       const BytesView name = protocol::detail::open_request(call.payload).name;
       announcements_ += name.ends_with(".Announce") ? 1 : 0;
       const bool is_upkeep = name.ends_with(".Announce") || name.ends_with(".Gossip") ||
-                             name.ends_with(".Inventory") || name.ends_with(".ListRevocations");
+                             name.ends_with(".Inventory") || name.ends_with(".Relay") ||
+                             name.ends_with(".Bundle") || name.ends_with(".FindDelegates") ||
+                             name.ends_with(".ListRevocations");
       calls_ += is_upkeep ? 0 : 1;
     };
   }

@@ -3,7 +3,9 @@
 // the benchmark have a network of its own.
 #include <CLI/CLI.hpp>
 
+#include "base/limits.hpp"
 #include "base/log.hpp"
+#include "format/compression.hpp"
 #include "gateway/fake_inventories.hpp"
 #include "load/isolation.hpp"
 #include "os/signing.hpp"
@@ -27,6 +29,7 @@ struct Options {
   size_t rooms = 10'000;
   size_t ended_sessions = 100'000;
   size_t marks = 50'000;
+  size_t delegates = 0;
   bool listing = false;
 };
 
@@ -38,6 +41,49 @@ struct Machine {
 
   os::TcpNetwork network;
   os::Host host;
+};
+
+// Sends a bundle a second, as a real one does among a thousand recorders.
+class Delegate {
+ public:
+  Delegate(os::RealHost& real, const os::Credentials& credentials, os::Address gateway)
+      : machine_(real, credentials),
+        gateway_(std::move(gateway)),
+        sent_(real.loop()),
+        tasks_(real.loop()) {
+    tasks_.spawn(run());
+  }
+
+  os::Task<Inventory::Reply> pass_on(const Inventory& inventory) {
+    std::optional<Bytes> reply;
+    bundled_.add_inventories(inventory.SerializeAsString());
+    replies_.push_back(&reply);
+    while (!reply) co_await sent_.wait();
+    co_return format::parse<Inventory::Reply>(*reply, "a reply");
+  }
+
+ private:
+  os::Task<> run() {
+    os::Host& host = machine_.host;
+    for (co_await os::sleep(host.loop, host.random.up_to(1s));; co_await os::sleep(host.loop, 1s)) {
+      Bundle bundle;
+      bundle.set_inventories(format::compress(std::exchange(bundled_, {}).SerializeAsString()));
+      const std::vector<std::optional<Bytes>*> replies = std::exchange(replies_, {});
+      const Bundle::Reply answered = co_await call(host, gateway_, bundle, 1min);
+      const auto answers = format::parse<Relay::Reply>(
+          format::decompress(answered.deliveries(), limits::kMessageBytes), "a reply");
+      for (int place = 0; place < answers.deliveries_size(); ++place)
+        *replies.at(place) = answers.deliveries(place).reply();
+      sent_.notify();
+    }
+  }
+
+  Machine machine_;
+  const os::Address gateway_;
+  Bundle::Inventories bundled_;
+  std::vector<std::optional<Bytes>*> replies_;
+  os::Signal sent_;
+  os::Scope tasks_;
 };
 
 class Bench {
@@ -86,6 +132,8 @@ class Bench {
   void start() {
     const format::Hold probed = fake_hold(host_.random, sessions_.front());
     gateway_.emplace(credentials_, ip_ + ":0");
+    while (delegates_.size() < options_.delegates)
+      delegates_.emplace_back(real_, credentials_, (*gateway_)->address);
     prober_.emplace(credentials_, (*gateway_)->address, probed);
     for (size_t i = 0; i < kProbed; ++i) {
       recorders_[i].info.set_address((*prober_)->holders[i]);
@@ -192,6 +240,9 @@ class Bench {
     FakeRecorder& recorder = recorders_[index];
     co_await pause(host_.random.up_to(1s));
     Machine machine(real_, credentials_);
+    WorkerNews news;
+    news.add_workers()->mutable_load()->set_address(recorder.info.address() + ":7420");
+    news.mutable_workers(0)->mutable_load()->set_machine(recorder.info.machine());
     bool listing = false;
     os::Duration period = protocol::kHeartbeat;
     for (uint64_t reports = 1; !recorder.silent; ++reports) {
@@ -205,7 +256,11 @@ class Bench {
         inventory.set_more(true);
       }
       inventory.set_heartbeat_ms(period / 1ms);
-      const Inventory::Reply reply = co_await ask(inventory, machine.host);
+      inventory.set_workers(news.SerializeAsString());
+      os::Task<Inventory::Reply> sending =
+          delegates_.empty() ? ask(inventory, machine.host)
+                             : delegates_[index % delegates_.size()].pass_on(inventory);
+      const Inventory::Reply reply = co_await sending;
       period = heartbeat_of(reply);
       if (inventory.more()) continue;
       if (std::exchange(listing, false)) ++listed_;
@@ -294,6 +349,7 @@ class Bench {
   std::string newest_mark_;
   std::optional<Thread<OpenGateway>> gateway_;
   std::optional<Thread<Prober>> prober_;
+  std::deque<Delegate> delegates_;
   os::Scope tasks_;
 };
 
@@ -309,6 +365,7 @@ int main(int argc, char** argv) {
   app.add_option("--rooms", options.rooms)->check(CLI::PositiveNumber);
   app.add_option("--ended-sessions", options.ended_sessions);
   app.add_option("--marks", options.marks)->check(CLI::PositiveNumber);
+  app.add_option("--delegates", options.delegates, "0: each recorder calls the gateway itself");
   app.add_flag("--listing", options.listing, "Time searches while one client lists every mark");
   CLI11_PARSE(app, argc, argv);
 

@@ -976,4 +976,5 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`tickrec up` forgot its ports, so a folder and its copy could swap them](up-forgets-its-ports.md)
 - [`tickrec up` left its servers running when its terminal closed](up-outlives-its-terminal.md)
 - [`tickrec up --data` failed with "At Most 1 required but received 2"](up-rejects-flags-obscurely.md)
+- [A gateway that no recorder finds](gateway-that-nobody-finds.md)
 - [A worker whose settings named only a retired gateway verified nothing](worker-calls-only-retired-gateway.md)

@@ -137,7 +137,7 @@ Reply Gateway::greet_worker(const WorkerState& state) {
 
 Attend::Reply Gateway::attend(const Attend& request) {
   auto reply = greet_worker<Attend::Reply>(request.worker());
-  reply.set_better(workers_.home_for(request.worker().load(), host_.random));
+  reply.set_better(workers_.home_for(request.worker().load()));
   if (reply.better().empty())
     reply.mutable_enlist_with()->Add(reply.gateways().begin() + 1, reply.gateways().end());
   return reply;

@@ -135,7 +135,7 @@ class Gateway {
   Editor editor_{locator_, proposer_, enroller_};
   Drainer drainer_{host_, index_, readiness_, proposer_, repairer_};
   RollCall roll_call_;
-  Workers workers_{host_.loop, index_.fleet()};
+  Workers workers_{host_, index_.fleet()};
   Unproved unproved_{host_.loop, index_, workers_};
   ProofEnroller proofs_{host_, index_, proposer_, enroller_};
   DivergedBuilds diverged_builds_;

@@ -102,7 +102,7 @@ void Unproved::name_samples(const Recorder& holder, protocol::WorkerNews::Reply&
     const StepSet kept = session.kept();
     if (kept.empty() || kept.ranges().back().count() < kSampleSteps) continue;
     builds_[session.info.build()] = {now, now + kSampleTime};
-    protocol::Enlist::Sample& sample = *reply.add_samples();
+    protocol::Sample& sample = *reply.add_samples();
     *sample.mutable_session() = session.info;
     *sample.mutable_steps() = format::to_steps(kept.ranges().back());
   }

@@ -53,7 +53,7 @@ struct UnprovedTest : ::testing::Test, FakeFleet {
   }
 
   static constexpr size_t kMarks = 300;
-  Workers workers{process.host().loop, index.fleet()};
+  Workers workers{process.host(), index.fleet()};
   Unproved unproved{process.host().loop, index, workers};
   std::map<size_t, WorkerNews> news;
 };
@@ -62,7 +62,7 @@ TEST_F(UnprovedTest, EveryMarkIsNamedToOneHolderInFairSharesUntilItIsInHand) {
   std::set<Bytes> all;
   for (const size_t holder : {0, 1, 2}) {
     const std::vector<Bytes> marks = named({holder});
-    EXPECT_NEAR(marks.size(), kMarks / 3, kMarks / 8);
+    EXPECT_NEAR(marks.size(), kMarks / 3.0, kMarks / 8.0);
     for (const Bytes& mark : marks) EXPECT_TRUE(all.insert(mark).second);
   }
   EXPECT_EQ(all.size(), kMarks);

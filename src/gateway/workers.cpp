@@ -15,6 +15,9 @@ namespace {
 // itself for cut off.
 constexpr size_t kCallsEachSecond = 100;
 constexpr auto kSlowestCalling = 5s;
+// Half of them are the quickest. News that only recorders pass on is 15 s old in a large fleet.
+constexpr size_t kPromising = 128;
+constexpr size_t kNamedInReply = 12;
 
 bool takes_workers(const Recorder* recorder) {
   return recorder != nullptr && recorder->up() && recorder->orders_proofs;
@@ -39,6 +42,16 @@ void Workers::hear(const Recorder& from, const protocol::WorkerNews& news,
     if (home != nullptr) (*reply.mutable_homes())[load.address()] = home->info.address();
   }
   review();
+  for (size_t left = std::min(kNamedInReply, promising_.size()); left > 0; --left) {
+    const Worker& worker = workers_.at(promising_[next_promising_++ % promising_.size()]);
+    if (is_up(worker)) *reply.add_promising() = load_of(worker);
+  }
+}
+
+protocol::WorkerLoad Workers::load_of(const Worker& worker) const {
+  protocol::WorkerLoad load = worker.state.load();
+  load.set_age_ms((clock_.now() - worker.measured) / 1ms);
+  return load;
 }
 
 os::Duration Workers::hear_directly(const protocol::WorkerState& state) {
@@ -80,6 +93,10 @@ void Workers::review() {
     if (load.jobs_ahead() >= std::max(load.slots(), 1U)) filled_cores += load.spare_cores();
   }
   are_full_ = 2 * filled_cores > spare_cores;
+  promising_.clear();
+  for (const protocol::WorkerLoad& load : schedule::most_promising(list(), kPromising, random_))
+    promising_.push_back(load.address());
+  std::ranges::shuffle(promising_, random_);
 }
 
 const Recorder* Workers::recorder_on(const std::string& machine) const {
@@ -88,13 +105,13 @@ const Recorder* Workers::recorder_on(const std::string& machine) const {
   return takes_workers(recorder) && recorder->info.machine() == machine ? recorder : nullptr;
 }
 
-os::Address Workers::home_for(const protocol::WorkerLoad& worker, os::Random& random) const {
+os::Address Workers::home_for(const protocol::WorkerLoad& worker) const {
   if (const Recorder* home = recorder_on(worker.machine())) return home->info.address();
   std::vector<const Recorder*> others;
   for (const auto& [id, recorder] : fleet_.all()) {
     if (takes_workers(&recorder)) others.push_back(&recorder);
   }
-  return others.empty() ? "" : others[random.below(others.size())]->info.address();
+  return others.empty() ? "" : others[random_.below(others.size())]->info.address();
 }
 
 void Workers::warn(protocol::GetStatus::Reply& status) const {
@@ -108,8 +125,7 @@ void Workers::warn(protocol::GetStatus::Reply& status) const {
 std::vector<protocol::WorkerLoad> Workers::list() const {
   std::vector<protocol::WorkerLoad> loads;
   for (const auto& [address, worker] : workers_) {
-    if (is_up(worker))
-      loads.emplace_back(worker.state.load()).set_age_ms((clock_.now() - worker.measured) / 1ms);
+    if (is_up(worker)) loads.push_back(load_of(worker));
   }
   return loads;
 }

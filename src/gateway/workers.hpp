@@ -12,16 +12,16 @@ namespace tickrec::gateway {
 // older, or finds no recorder.
 class Workers {
  public:
-  Workers(const os::Loop& clock, const Fleet& fleet)
-      : clock_(clock), fleet_(fleet), last_heard_(clock.now()) {}
+  Workers(os::Host& host, const Fleet& fleet)
+      : clock_(host.loop), random_(host.random), fleet_(fleet), last_heard_(clock_.now()) {}
 
-  // The reply names better recorders for them.
+  // The reply names better recorders for them, and some other workers.
   void hear(const Recorder& from, const protocol::WorkerNews& news,
             protocol::WorkerNews::Reply& reply);
   // Returns how soon it should call again.
   os::Duration hear_directly(const protocol::WorkerState& state);
   // The recorder of its machine, or else any. Empty if none would take it.
-  os::Address home_for(const protocol::WorkerLoad& worker, os::Random& random) const;
+  os::Address home_for(const protocol::WorkerLoad& worker) const;
 
   // With the loads that they last gave.
   std::vector<protocol::WorkerLoad> list() const;
@@ -47,17 +47,21 @@ class Workers {
   };
 
   void note(const protocol::WorkerState& state, const RecorderId& by, os::Duration lasting);
+  protocol::WorkerLoad load_of(const Worker& worker) const;
   void review();
   const Recorder* recorder_on(const std::string& machine) const;
   bool is_up(const Worker& worker) const;
 
   const os::Loop& clock_;
+  os::Random& random_;
   const Fleet& fleet_;
   os::Time last_heard_;  // From any. Until one has been, when the gateway started.
   os::Time last_person_ = os::Time::min();
   std::map<os::Address, Worker> workers_;
   std::map<RecorderId, std::vector<os::Address>> named_;  // In each one's last report.
   std::map<std::string, RecorderId> by_machine_;
+  std::vector<os::Address> promising_;
+  size_t next_promising_ = 0;
   size_t direct_callers_ = 0;
   bool are_full_ = false;
   os::Time next_review_;

@@ -238,6 +238,25 @@ TEST_F(Judge, LetsAProofStopOnlyAReleaseThatAsksAboutProofs) {
   EXPECT_THAT(make(releasing(), seen).changed(), IsEmpty());
 }
 
+TEST_F(Judge, PassesOverAProofThatIsOvertakenOrOfAReleasedMarkAndStoresTheRest) {
+  const auto proving = [](const char* proof, char other) {
+    Change change;
+    for (const Bytes& mark : {kMark.bytes(), Bytes(MarkId::kSize, other)})
+      (*change.mutable_prove()->add_edits() = setting("proof", proof).edit()).set_mark(mark);
+    return change;
+  };
+  const auto proofs_of = [this](const MarkId& mark) {
+    return rows.under<EditRow>(edits_prefix(mark)).size();
+  };
+  const uint64_t seen = context.entry;
+  make(setting("proof", "verified"));
+  EXPECT_EQ(make(proving("verified", '1'), seen).refusal(), Answer::NONE);
+  make(releasing());
+  EXPECT_EQ(make(proving("diverged", '2')).refusal(), Answer::NONE);
+  EXPECT_EQ(proofs_of(kMark), 1U);
+  for (const char other : {'1', '2'}) EXPECT_EQ(proofs_of(MarkId(Bytes(MarkId::kSize, other))), 1U);
+}
+
 TEST_F(Judge, PurgesOnlyAfterAWholeStayInTheBinWhateverTheCalendarSays) {
   make(setting("owner", "ana"));
   make(releasing());

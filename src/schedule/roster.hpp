@@ -6,8 +6,8 @@
 #include "protocol/settings.hpp"
 #include "schedule/expected_finish.hpp"
 
-// How workers are found with no gateway (rule 24). Each tells a few recorders of itself and of some
-// others, and hears of some in return. So every recorder that the settings name knows quick ones.
+// How workers are found with no gateway (rule 24). Each tells one recorder of itself, and recorders
+// swap what they have heard. So every recorder knows quick ones.
 namespace tickrec::schedule {
 
 // How many workers one message names.

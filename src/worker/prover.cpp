@@ -131,7 +131,7 @@ os::Task<Verify::Reply> Prover::prove(const Verify& order) {
   co_return reply;
 }
 
-os::Task<> Prover::sample(protocol::Enlist::Sample sample) {
+os::Task<> Prover::sample(protocol::Sample sample) {
   const std::string session = to_hex(sample.session().id());
   StepRange steps = format::to_range(sample.steps());
   steps.first =

@@ -26,7 +26,7 @@ class Prover {
 
  private:
   os::Task<protocol::Verify::Reply> prove(const protocol::Verify& order);
-  os::Task<> sample(protocol::Enlist::Sample sample);
+  os::Task<> sample(protocol::Sample sample);
 
   os::Host& host_;
   protocol::Gateways& gateways_;

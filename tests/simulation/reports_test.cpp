@@ -31,7 +31,7 @@ class Reports : public testing::Test {
       start_worker(machine(number), number % kIdleEvery == 0 ? 1 : 0.4);
     }
     universe.wires.on_request = [this](const sim::Wires::Request& call) { note(call); };
-    universe.run_for(70s);
+    universe.run_for(25s);
     calls.clear();
   }
 
@@ -262,8 +262,9 @@ TEST_F(Reports, MarksAreVerifiedThoughAHolderItsWorkerAndAGatewayFail) {
 TEST_F(Reports, AThirdThatAreDownForHalfAMinuteStartNoStormOfRepair) {
   constexpr size_t kMarks = 20 * kMachines;
   for (size_t first = 0; first < kMarks; ++first) save(first, 100'000);
-  universe.run_for(10s);
-  // Each mark of theirs is left with one copy or two, and a few with none.
+  universe.run_for(40s);  // A gateway vouches for repair only after its first minute.
+  calls.clear();
+  // Each mark of theirs is left with one copy or two.
   const auto is_struck = [](size_t number) { return number % 6 >= 4; };
   for (size_t number = 0; number < kMachines; ++number) {
     if (is_struck(number)) running.erase(machine(number));

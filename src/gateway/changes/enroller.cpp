@@ -12,10 +12,6 @@
 namespace tickrec::gateway {
 namespace {
 
-constexpr auto kBatchTime = 200ms;
-// Each batch costs the leader two rounds, and there every batch has a mark.
-constexpr auto kBatchTimeInLargeFleet = 1000ms;
-constexpr size_t kLargeFleet = 100;
 constexpr size_t kBatchBytes = 128 * limits::kKiB;
 
 bool wants_enrolling(const KnownHold& hold) { return hold.saved && !hold.enrolled && !hold.ended; }
@@ -83,8 +79,7 @@ void Enroller::review(const Mark& mark) {
 
 os::Task<> Enroller::keep_enrolling() {
   for (;;) {
-    co_await os::sleep(host_.loop,
-                       index_.fleet().size() > kLargeFleet ? kBatchTimeInLargeFleet : kBatchTime);
+    co_await os::sleep(host_.loop, index_.fleet().batch_time());
     if (waiting_.empty() || !proposer_.feed().is_in_touch()) continue;
     std::erase_if(waiting_, [&](const MarkId& id) {
       const Mark* mark = index_.marks().find(id);

@@ -8,7 +8,6 @@
 namespace tickrec::gateway {
 namespace {
 
-constexpr auto kBatchTime = 250ms;
 constexpr size_t kMostInBatch = 200;
 constexpr size_t kMostWaiting = 10'000;
 
@@ -59,7 +58,7 @@ os::Task<> ProofEnroller::keep_enrolling() {
   for (protocol::Backoff backoff(kHeartbeat, kGrace);;) {
     while (waiting_.empty()) co_await taken_.wait();
     if (!proposer_.feed().is_loaded() || !proposer_.feed().is_in_touch()) {
-      co_await os::sleep(host_.loop, kBatchTime);
+      co_await os::sleep(host_.loop, index_.fleet().batch_time());
       continue;
     }
     std::vector<protocol::Proof> proofs;
@@ -73,7 +72,7 @@ os::Task<> ProofEnroller::keep_enrolling() {
       for (protocol::Proof& proof : proofs) waiting_.try_emplace(MarkId(proof.mark()), proof);
     }
     co_await os::sleep(host_.loop,
-                       enrolled ? os::Duration(kBatchTime) : backoff.next(host_.random));
+                       enrolled ? index_.fleet().batch_time() : backoff.next(host_.random));
   }
 }
 

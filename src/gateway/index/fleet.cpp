@@ -16,6 +16,7 @@ constexpr size_t kMostInARow = 32;
 // about 5% of a core.
 constexpr size_t kHeartbeatsEachSecond = 200;
 constexpr size_t kNewsEachSecond = 500;
+constexpr int kBatchesInHeartbeat = 5;
 
 }  // namespace
 
@@ -130,6 +131,10 @@ std::chrono::seconds Fleet::heartbeat() const {
 
 std::chrono::milliseconds Fleet::news_gap() const {
   return std::chrono::milliseconds(1000 * all().size() / kNewsEachSecond);
+}
+
+os::Duration Fleet::batch_time() const {
+  return std::min<os::Duration>(os::Duration(heartbeat()) / kBatchesInHeartbeat, kHeartbeat);
 }
 
 size_t Fleet::position(const RecorderId& id) const { return protocol::position_on(ring_, id); }

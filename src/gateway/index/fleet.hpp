@@ -117,6 +117,8 @@ class Fleet {
   // that the reports which a gateway gets each second do not.
   std::chrono::seconds heartbeat() const;
   std::chrono::milliseconds news_gap() const;
+  // How long to gather changes for the ledger, whose leader has more to do in a larger fleet.
+  os::Duration batch_time() const;
   // The next by id until they span `machines`, and one from each other zone, whether up or not.
   std::vector<const Recorder*> neighbours_of(const Recorder& recorder, size_t machines) const;
   // With their recorders, up or not, leaving out those that are draining.

@@ -35,6 +35,12 @@ bool is_awaited(const Recorder* recorder) {
          recorder->presence != Presence::kGone;
 }
 
+// History is most of a recorder's bytes, and no promise hurries it.
+bool may_be_rebooting(const Recorder& recorder, os::Time now) {
+  return !recorder.up() && !recorder.draining && !recorder.failing &&
+         now < recorder.last_up + kGraceInOutage + recorder.slowed_by;
+}
+
 StepSet short_of_copies(const Index& index, const KnownSession& session, const Loss& loss) {
   return loss.steps.without(steps_with_copies(session, index.copies()));
 }
@@ -117,6 +123,7 @@ bool HistoryRepairer::advance(const Key& key, Job& job) {
   const KnownSession* session = index_.sessions().find(key.second);
   const Recorder* from = index_.fleet().find(key.first);
   if (session == nullptr) return false;
+  if (from != nullptr && may_be_rebooting(*from, host_.loop.now())) return true;
   if (!write_off_what_was_evicted(*session, job)) return true;
   const bool was_passed_over = key.first == kNobody;
   if (was_passed_over && !is_worth_keeping(*session, job)) return false;

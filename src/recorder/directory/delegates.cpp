@@ -46,16 +46,19 @@ void Delegates::failed(const os::Address& delegate) {
   if (current() != delegate || delegate == roster_.self().recorder().address()) return;
   shunned_[delegate] = host_.loop.now() + kShunTime;
   candidates_.pop_front();
+  if (candidates_.size() == 1 && shunned_.size() > 1) {  // This one is probably cut off.
+    shunned_.clear();
+    chosen_among_ = 0;
+  }
   overlay_.doubt(delegate);
   changed_.notify();
 }
 
 os::Task<> Delegates::keep_choosing() {
   protocol::Backoff backoff(kFirstPause, kLongestPause);
-  size_t chosen_among = 0;
   for (os::Time due;; co_await changed_.wait_for(kLookPeriod)) {
     const size_t among = stretches();
-    if (among > std::exchange(chosen_among, among)) {
+    if (among > std::exchange(chosen_among_, among)) {
       backoff.reset();
     } else if (among == 0 || (!candidates_.empty() && host_.loop.now() < due)) {
       continue;

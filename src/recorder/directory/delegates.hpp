@@ -40,6 +40,7 @@ class Delegates {
   const size_t largest_without_;
   std::deque<os::Address> candidates_;       // The first is the delegate.
   std::map<os::Address, os::Time> shunned_;  // Until when.
+  size_t chosen_among_ = 0;                  // Stretches. It chooses anew when there are more.
   os::Signal changed_;
   os::Scope tasks_;
 };

@@ -80,13 +80,20 @@ bool GatewaylessRepair::has_alarm_within(os::Duration time) const {
 // until one of them sees trouble.
 os::Task<bool> GatewaylessRepair::may_lack_copies() {
   if (directory_.links_all()) co_return true;
-  bool sees_trouble = std::exchange(may_have_lost_its_own_, false);
+  bool sees_trouble = may_have_lost_its_own_;
   if (const std::optional<os::Address> follower = directory_.follower()) {
     const WhichHolds question;
     const auto answer = co_await os::attempt(
         protocol::call(host_, *follower, question, kPeerTimeout, os::Lane::kUpkeep));
     sees_trouble = sees_trouble || (!answer && answer.error().cause() != Cause::kInvalid);
   }
+  // One that hardly any link answers is probably cut off (rule 40), and will soon hear gateways
+  // again.
+  const auto& links = directory_.overlay().links();
+  const size_t silent =
+      std::ranges::count_if(links, [](const auto& any) { return any.second.silent; });
+  if (4 * silent > 3 * links.size()) co_return false;
+  may_have_lost_its_own_ = false;
   if (sees_trouble && !has_alarm_within(kCountPeriod))
     co_await os::attempt(directory_.raise_alarm());
   co_return has_alarm_within(kAlarmLife);

@@ -113,6 +113,7 @@ void Attendance::tell(protocol::WorkerNews& news) const {
 }
 
 void Attendance::hear(const protocol::WorkerNews::Reply& reply) {
+  roster_.hear(reply.promising());
   for (auto& [address, attendee] : attendees_) {
     const auto home = reply.homes().find(address);
     attendee.home = home == reply.homes().end() ? "" : home->second;

@@ -59,7 +59,7 @@ void Verifier::hear(const protocol::WorkerNews::Reply& reply) {
     *order.mutable_unproved() = unproved;
     take(schedule::subject_of(order), order);
   }
-  for (const protocol::Enlist::Sample& sample : reply.samples()) {
+  for (const protocol::Sample& sample : reply.samples()) {
     *order.mutable_sample() = sample;
     if (std::ranges::count(sampled_, sample.session().build()) > 0) {
       sampled_told_until_ = host_.loop.now() + kTimeToEnrol;
