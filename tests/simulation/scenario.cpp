@@ -93,6 +93,12 @@ class Scenario {
     room = &open_room();
   }
 
+  // As a real one exits. It would otherwise make up for a base that it should not have left out.
+  static os::Task<> stop_when_done(sim::Process& process, uplink::Uplink& uplink) {
+    const bool is_done = co_await uplink.finished();
+    if (is_done) process.pause();
+  }
+
   void trouble_the_young() {
     Studio::Worker& worker = studio_.workers[random_.below(studio_.workers.size())];
     const uint64_t draw = random_.below(100);
@@ -106,6 +112,9 @@ class Scenario {
     }
     Room*& room = live_[random_.below(live_.size())];
     room->game->end(Phase::kExited);
+    if (sim::Process* process = room->node.process.get())
+      process->start<os::Scope>(process->host().loop)
+          .spawn(stop_when_done(*process, *room->uplink));
     room = &open_room();
     if (random_.chance(0.7)) return;
     universe_.run_for(random_.up_to(500ms));

@@ -29,7 +29,8 @@ class Checkpointer {
   void want_checkpoint();
   void hurry_base() { base_hurried_ = true; }
   void pause_base(capture::Duration time) { base_paused_until_ = capture::Clock::now() + time; }
-  void put_off_base(bool is_put_off) { base_put_off_ = is_put_off; }
+  // An unpaced room waits for each checkpoint, and none is made before the first base.
+  void put_off_base(bool is_put_off) { base_put_off_ = is_put_off && !shared_.unpaced; }
 
   // As RoomFeed::read_first_world.
   bool read(Step step, const RoomFeed::TakeChunk& take);

@@ -408,6 +408,12 @@ TEST_F(SharedFeedTest, ABaseIsTheSameAtWhicheverChunkItIsHurried) {
   }
 }
 
+TEST_F(SharedFeedTest, AnUnpacedRoomsBaseIsNeverPutOff) {
+  room_->shared().unpaced = true;
+  feed_->put_off_base(true);
+  EXPECT_EQ(hash_restored(pack(format::Piece::BASE, Step(), std::nullopt)), hashes_.at(Step()));
+}
+
 TEST_F(SharedFeedTest, ATicketCarriesTheKeyThatTheUplinkSees) {
   EXPECT_FALSE(room_->ticket(4));
   feed_->set_intake_address("10.0.0.1:9");
