@@ -105,6 +105,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Evicted or lost](evicted-or-lost.md)
 - [Many re-runs from the same holders](crowded-holders.md)
 - [Finding marks without a gateway](directory.md)
+- [Leases: taking the ledger off a re-run](leases.md)
 - [Placing rooms by map without hot spots](placement.md)
 - [A gateway that knows what it does not know](gateway-index.md)
 - [A gateway that falls behind](overload.md)

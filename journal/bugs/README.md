@@ -193,6 +193,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 ## Marks that do not re-run
 
 - [An update of glibc ended timed waits at once, and stopped marks from re-running](libc-update-changes-conditions.md): **open for older builds**
+- [One recorder that was cut off denied a re-run](lone-recorder-denies-rerun.md)
 - [An engine's `thread_local` static gets another random number when it is restored](engine-thread-local-draw-diverges.md): **open**
 - [A restored engine could not read a file that it had opened with `O_CREAT`](engine-load-reopens-never-reruns.md): **partly fixed**
 - [What an engine's constructor read with `std::fstream` or `glob` was not recorded](engine-constructor-fstream-diverges.md): **partly fixed**
@@ -271,6 +272,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 - [A harmless patch was "Crashed" in a container](container-makes-patch-crash.md)
 - [The doctor called a server "safe to record" that then ran at half speed](doctor-passes-slow-server.md): **partly fixed**
+- [`clients` left stored screenshots out, and did not say so](screenshots-after-crash.md)
 - [A library calls a weak hook of a module that was never loaded](weak-hook-from-unloaded-module.md): **open**
 - [A leak that comes over a second after a leave was proved fixed](slow-leave-leak-proved.md): **open**
 - [One key that is an object hides the order of a table's other keys](script-order-beside-object-key.md): **open**

@@ -1,11 +1,14 @@
 """Rule 17: rooms start, and marks are saved, found and re-run, with no gateway."""
 import re
 import signal
+import time
 
 import pytest
 
 from harness import COULD_NOT_RUN, wait_until
 from recordings import Recorded, expect_exact, holders_of, session_of, wait_for_step
+
+LEASE_S = 2.5  # For up to this long after its last quorum, the ledger lets a holder confirm.
 
 
 # The larger fleet has registrars, and in the smaller each look-up asks everybody.
@@ -66,6 +69,7 @@ def expect_exact_and_confirmed_only_by_a_quorum(cluster, room, mark):
     if len(cluster.recorders) >= 9:
         wait_until(lambda: cluster.json("rerun", mark)["ledger_confirmed"], "there is a leader")
     else:
+        time.sleep(LEASE_S)
         said = cluster.tickrec("rerun", mark).stderr
         assert "may be incomplete" in said and "may have been released or widened" in said
 
