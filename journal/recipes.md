@@ -64,7 +64,9 @@ A room that lives 5 s, in ms of processor time. The unrecorded room took 95 to 1
 | And the room does not pack its base | 256 | 109 | 17 | 26 kB |
 | And the worker uses a world's memory again | 245 | 79 | 20 | 26 kB |
 
-With the second row, 40 rooms a second still collapsed 12 cores that other programs shared. What is left is the rescue file of the first world (about 55 ms), the room's own copy of it (35), and the trial.
+**The aim of 40 such rooms a second on 12 cores is missed.** With the last row, 25 a second on ten shared cores collapsed: 4 of 42 presses were saved, and a room cost 480 ms.
+The likely cause, from the logs' counts, is a loop. The first 125 rooms all pack, since no recorder has yet seen one end. Recorders then answer late, a room whose streams do not flow packs and goes to the disk, and so they stay late.
+Breaking that needs one sender for a machine's ended rooms, and an unsent copy that takes the first world unpacked. Of a quiet room's cost, what is left is the rescue file of the first world (about 55 ms), the room's own copy of it (35), and the trial.
 
 ## The pauses stay
 
