@@ -44,6 +44,8 @@ In the simulation of 1,000 machines, with packets counted. A look-up is timed un
 
 We guessed that the tail was registrars waiting for news that a crashed hop had lost. It was not: 141 marks were so new that no holder had its keeper's word yet, and their look-ups went to the leader.
 
+With 300 real recorders whose packets were limited, on one busy computer, 46 look-ups took 0.014 s at the median and 0.018 s at 90%, all confirmed. In 0.3.0, 41 of 89 failed. That run has the other changes to the fleet too.
+
 At rest the leader has 452 packets a second and the busiest other keeper 316. Leases cost the leader 62 of those. Keeping watches away from the leader would save it 170, but each change of leader would then make recorders list their marks anew.
 
 A cold look-up makes two calls in a row, on four new connections: one to a seed, and one to each holder, from which the play then fetches. It made a third call before, and the seed a fourth.

@@ -266,6 +266,7 @@ os::Task<> Repairer::mend_all() {
 os::Task<std::vector<os::Address>> Repairer::other_holders(MarkId mark) {
   protocol::LocateMark question;
   question.set_mark(mark.hex());
+  question.set_background(true);
   protocol::Gateways gateways(host_, gateways_, protocol::Hedging::kNever);
   auto located = co_await os::attempt(gateways.call(question, kPeerTimeout));
   if (!located)
