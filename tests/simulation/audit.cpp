@@ -113,8 +113,8 @@ bool Audit::repair_had_room() const {
   return referee_.repair_refused < studio_.universe.now() - 20s;
 }
 
-// Rule 8 asks for two. Only released marks can excuse the lack of a third, and only if every
-// recorder of some zone has lately been too full.
+// Rule 8 asks for two. Only released marks or a refused repair can excuse the lack of a third, and
+// only if every recorder of some zone has lately been too full. Gateways offer such a one nothing.
 unsigned Audit::zones_for_repair() const {
   std::set<std::string> with_room;
   for (const auto& [address, options] : studio_.recorder_options) {
@@ -122,7 +122,8 @@ unsigned Audit::zones_for_repair() const {
     if (was_full == referee_.was_full.end() || was_full->second < studio_.universe.now() - 20s)
       with_room.insert(options.zone);
   }
-  return referee_.ballast.empty() || with_room.size() >= studio_.shape.zones ? kCopies : 2;
+  const bool has_excuse = !referee_.ballast.empty() || referee_.repair_refused != os::Time::min();
+  return !has_excuse || with_room.size() >= studio_.shape.zones ? kCopies : 2;
 }
 
 void Audit::check_copies() {
