@@ -1,5 +1,5 @@
 # A server's decoder is not compared once a message has differed
-Kind: wrong answers. State: fixed.
+Kind: wrong answers. State: partly fixed.
 
 **Found by** a model tester, as decoder-behind-message-proved.
 
@@ -17,3 +17,4 @@ To doubt every parting was the plain fix. But a server that keys its packets by 
 **Cost.** One process for each step at which the last probe no longer agrees. A patch that is no graft cannot be probed. So its proof is now `inconclusive` on a keyed server: rebase the mark first.
 
 **Test.** In `tests/e2e/servers/test_patched_servers.py`: `test_the_decoder_still_counts_after_a_message_has_differed` and `test_a_key_that_has_moved_is_told_from_a_decoder_that_has_changed`. Both were seen to fail without the fix.
+What stays has an expected failure: `test_and_from_one_that_the_patchs_state_has_changed`.

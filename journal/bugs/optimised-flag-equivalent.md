@@ -1,5 +1,5 @@
 # A flag of an optimised main loop hides a change
-Kind: wrong answers. State: fixed.
+Kind: wrong answers. State: partly fixed.
 
 **Found by** a model tester, as optimised-flag-equivalent.
 
@@ -16,3 +16,4 @@ The first attempt still passed a flag that was cleared, with Clang. A dead word 
 **Cost.** A harmless edit is `inconclusive` if only one build keeps a changing 0 or 1 across the wait.
 
 **Test.** In `tests/e2e/servers/test_moved_locals.py`: `test_nor_does_a_flag_of_a_struct_that_the_compiler_splits` and `test_one_flag_of_an_optimised_loop_does_not_stand_in_for_another`, seen to fail without the fix.
+What stays has an expected failure: `test_even_if_both_are_set_together`.

@@ -1,5 +1,5 @@
 # A leak that comes over a second after a leave was proved fixed
-Kind: wrong answers. State: fixed.
+Kind: wrong answers. State: partly fixed.
 
 **Found by** a model tester, as slow-leave-leak-proved.
 
@@ -15,3 +15,4 @@ To repeat them without asking had doubted true fixes in a game that takes joins 
 **Cost.** One short play, and perhaps a long one. The session's log is read for the joins. In a game whose bug any leave moves, a true fix is `inconclusive` if the patch fails when a player who has left comes back.
 
 **Test.** In `tests/e2e/checks/test_obligations.py`: `test_a_leak_that_comes_a_while_after_an_old_players_leave_is_not_proved` and the test after it, seen to fail without the fix.
+What stays has an expected failure: `test_open_luck.py::test_nor_is_one_whose_leave_came_before_the_window`.

@@ -3,7 +3,7 @@ import pytest
 
 from test_obligations import (CORPSES, EACH_SHOT, LARGER_POOL, NO_HARM, POOL, SHOTS, VISITS,
                               verdicts_of)
-from workshop import Workshop, edited, world
+from workshop import JOIN, LEAVE, Workshop, edited, world
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -31,6 +31,19 @@ def test_nor_is_a_leak_that_is_put_off_if_the_leavers_join_is_gone(shop):
     original, patch = shop.build_all(CORPSES, edited(CORPSES, "> 4", "> 5"))
     file = shop.play_without_start(original, 3000, VISITS)
     assert shop.prove(file, patch, *shop.check(NO_HARM))["verdict"] == "inconclusive"
+
+
+def test_nor_is_one_whose_leave_came_before_the_window(shop):
+    game = world("int harm = 0, corpses = 0, dying[6] = {};", """
+        for (const auto& action : actions)
+          if (action.kind == TICKREC_ACTION_LEAVE) dying[action.client] = 1200;
+        for (int& steps : dying)
+          if (steps > 0 && --steps == 0) harm = ++corpses > 4;""")
+    visits = [*((5, JOIN, client, "x") for client in range(1, 6)),
+              *((100 * client, LEAVE, client, "x") for client in range(1, 5)),
+              (1750, LEAVE, 5, "x")]
+    assert verdicts_of(shop, game, [("> 4", "> 5")], 3000, visits,
+                       *shop.check(NO_HARM)) == ["inconclusive"]
 
 
 def test_a_larger_pool_is_not_proved_if_the_stamps_are_encoded(shop):

@@ -167,3 +167,24 @@ def test_one_flag_of_an_optimised_loop_does_not_stand_in_for_another(desk, compi
         assert desk.tickrec(*rerun, build(desk, edited(game, *change), compiler, "-O2"),
                             code=None).returncode in (DIFFERS, INCONCLUSIVE)
     desk.tickrec(*rerun, build(desk, edited(game, "/* more */", 'puts("");'), compiler, "-O2"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_even_if_both_are_set_together(desk):
+    game = """#include <stdio.h>
+        #include <tickrec/server.h>
+        volatile int frame;
+        int main(void) {
+          struct { long health; int is_angry, is_awake; } boss = {1000, 0, 0};
+          for (; frame < 40; tickrec_end_step()) {
+            boss.health -= ++frame % 3;
+            if (frame == 10) boss.is_angry = 1;
+            if (frame == 10) boss.is_awake = 1;
+          }
+          tickrec_mark(1, "tester", ""), tickrec_end_step();
+          printf("%ld %d %d", boss.health, boss.is_angry, boss.is_awake);
+        }"""
+    patch = edited(game, "10) boss.is_awake", "1000) boss.is_awake")
+    report = desk.json("rerun", desk.record(build(desk, game, level="-O2")).file, "--to", 30,
+                       "--build", build(desk, patch, level="-O2"), code=None)
+    assert report["verdict"] != "equivalent"

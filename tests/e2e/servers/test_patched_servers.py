@@ -322,3 +322,16 @@ def test_a_key_that_has_moved_is_told_from_a_decoder_that_has_changed(desk):
     desk.tickrec(*prove, build(desk, fix))
     sprinting = build(desk, edited(fix, "byte ^ key", "(byte ^ key) == 7 ? 14 : byte ^ key"))
     assert "in step 39" in desk.json(*prove, sprinting, code=INCONCLUSIVE)["explanation"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_and_from_one_that_the_patchs_state_has_changed(desk):
+    game = edited(KEYED, "int position,", "int strikes, position,",
+                  "byte ^ key", "(byte ^ key) << strikes")
+    check = desk.folder / "struck.lua"
+    check.write_text("function check(w) expect(w.position < 10) end")
+    patch = edited(game, "position = move;", "if (move == 200) ++strikes; else position = move;",
+                   "key = position,", "key = move,", "&key, 1,", "&position, 1,")
+    proof = desk.json("prove", desk.record(build(desk, game)).file, "--check", check,
+                      "--build", build(desk, patch), code=None)
+    assert proof["verdict"] != "proved"  # It decodes the 7 as 14.
