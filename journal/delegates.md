@@ -50,6 +50,8 @@ A delegate had 98 packets a second at rest, and the busiest 127, of which 38 wer
 
 So on loopback, where packets are cheap, delegates gain little. On 100 real machines with 8 delegates, a gateway's process took 3 to 5% of its core, and it called only the nine recorders silent that a fault had struck.
 
+`tickrec-simulate --delegates` sends a small studio's reports through delegates under every fault, and passed seeds 0 to 59.
+
 ## Outages
 
 With a third of 100 recorders down for 25 s, 0.3.0 gave them up at 20 s and copied all that they had. It also copied at once every mark that was down to one copy, which is 22% of them.
@@ -62,4 +64,6 @@ In a large fleet some mark is nearly always short. A gateway that has run for a 
 
 ## Address checks
 
-They cost each gateway 7 new connections a second, for ever. Recorders already call the next on the ring, so they report when that fails. A firewall that shuts out only the gateways is no longer named in `status`. It shows as failed repairs.
+They cost each gateway 7 new connections a second, for ever. Recorders already call the next on the ring, so they report when that fails.
+A model tester found that a recorder which is cut off from the others then accused all its links. One that is accused and accuses several is now named in their place.
+A firewall that shuts out only the gateways is no longer named in `status`. It shows as failed repairs.

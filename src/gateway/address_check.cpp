@@ -48,6 +48,8 @@ void AddressCheck::warn(protocol::GetStatus::Reply& status) const {
                          std::max(recorder.up_since, other->second->up_since) + kSilence)
       recorders.insert(printable(recorder.info.address()));
   }
+  std::map<os::Address, std::vector<os::Address>> unreached_by;
+  std::set<os::Address> accused;
   for (const auto& [id, by_address] : complaints_) {
     const Recorder* from = fleet_.find(id);
     if (from == nullptr || !from->up()) continue;
@@ -56,8 +58,17 @@ void AddressCheck::warn(protocol::GetStatus::Reply& status) const {
       if (target == up.end()) continue;
       const Recorder& recorder = *target->second;
       const os::Time since = std::max({complaint.first, recorder.up_since, recorder.started});
-      if (std::min(complaint.last, recorder.last_heard) >= since + kLastingComplaint)
-        recorders.insert(printable(address));
+      if (std::min(complaint.last, recorder.last_heard) < since + kLastingComplaint) continue;
+      unreached_by[from->info.address()].push_back(address);
+      accused.insert(address);
+    }
+  }
+  // One that cannot be called, and cannot call several others, is itself cut off (rule 40).
+  for (const auto& [from, unreached] : unreached_by) {
+    if (unreached.size() > 1 && accused.contains(from)) {
+      recorders.insert(printable(from));
+    } else {
+      for (const os::Address& address : unreached) recorders.insert(printable(address));
     }
   }
   warn_of("recorders", {recorders.begin(), recorders.end()}, status);

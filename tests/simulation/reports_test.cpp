@@ -208,6 +208,17 @@ TEST_F(Reports, AGatewayThatNobodyKnowsOrCanResolveIntroducesItself) {
       2min));
 }
 
+TEST_F(Reports, StatusNamesOnlyTheRecorderThatIsCutOffFromTheOthers) {
+  for (size_t number = 0; number < kMachines; ++number) {
+    if (number == 20) continue;
+    universe.wires.cut("m20", machine(number));
+    universe.wires.cut(machine(number), "m20");
+  }
+  universe.run_for(2min);
+  EXPECT_THAT(ask("east", protocol::GetStatus()).warnings(),
+              testing::Contains(testing::HasSubstr("the address that they give: 1 (m20:1)")));
+}
+
 TEST_F(Reports, AWorkerCallsOnlyItsMachinesRecorderOrAnotherWhileThatIsDown) {
   universe.run_for(10s);
   EXPECT_EQ(callers("Attend").size(), kMachines);
