@@ -33,6 +33,8 @@ int main(int argc, char** argv) {
       "--young", [&] { scenario = simulation::run_young_rooms; }, "Short rooms send recipes");
   app.add_flag_callback(
       "--timers", [&] { scenario = simulation::run_varied_timers; }, "Each process has its own");
+  app.add_flag_callback(
+      "--delegates", [&] { scenario = simulation::run_with_delegates; }, "Reports are gathered");
   simulation::fleet::Plan plan;
   CLI::Option* const fleet = app.add_option(
       "--fleet", plan.machines, "A census of so many small machines, on which packets are dear");

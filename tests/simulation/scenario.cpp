@@ -411,6 +411,18 @@ Verdict run_young_rooms(uint64_t seed) {
   return Scenario(seed, shape, {.rounds = 2, .between_events = 600ms, .young_rooms = true}).run();
 }
 
+Verdict run_with_delegates(uint64_t seed) {
+  const auto shape = [](sim::SeededRandom& random) {
+    Shape drawn = small_shape(random);
+    drawn.largest_without_delegates = 0;
+    return drawn;
+  };
+  const bool changes = seed % 2 == 1;
+  return Scenario(seed, shape,
+                  {.rounds = 2, .between_events = changes ? 300ms : 1200ms, .changes = changes})
+      .run();
+}
+
 Verdict run_varied_timers(uint64_t seed) {
   const auto shape = [seed](sim::SeededRandom& random) {
     Shape drawn = small_shape(random);

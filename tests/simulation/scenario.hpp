@@ -26,6 +26,8 @@ Verdict run_young_rooms(uint64_t seed);
 
 // As run_changes(), but each process has timers of its own, far from the usual ones (rule 41).
 Verdict run_varied_timers(uint64_t seed);
+// As run_small_studio() or run_changes(), but all reports go through delegates.
+Verdict run_with_delegates(uint64_t seed);
 
 // One round with 1,000 recorders.
 Verdict run_large_studio(uint64_t seed);

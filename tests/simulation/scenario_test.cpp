@@ -104,6 +104,15 @@ TEST_F(Simulation, NoRuleDependsOnATimer) {
   }
 }
 
+TEST_F(Simulation, NoRuleDependsOnADelegate) {
+  for (uint64_t seed = 0; seed < 6; ++seed) {
+    Verdict verdict = run_with_delegates(seed);
+    EXPECT_THAT(verdict.violations, IsEmpty())
+        << "see: tickrec-simulate --delegates --trace " << seed;
+    EXPECT_GT(verdict.reached["reports were bundled"], 0);
+  }
+}
+
 TEST_F(Simulation, ASeedRepeatsExactly) {
   const uint64_t fingerprint = run_small_studio(7).fingerprint;
   EXPECT_EQ(fingerprint, run_small_studio(7).fingerprint);

@@ -24,6 +24,7 @@ struct Shape {
   os::Path gateway_data;         // Empty: a gateway forgets all when it restarts.
   bool calendars_agree = false;  // Without that, nobody takes a holder's vouch.
   size_t small_fleet = recorder::RecorderOptions().small_fleet;  // 0 gives any fleet registrars.
+  size_t largest_without_delegates = recorder::RecorderOptions().largest_without_delegates;
   // If there are any, rooms have recipes, of which some make another world.
   unsigned machines_with_workers = 0;
 };

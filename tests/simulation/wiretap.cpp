@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/limits.hpp"
+#include "format/compression.hpp"
 #include "ledger/state.pb.h"
 #include "protocol/rpc.hpp"
 
@@ -42,7 +44,7 @@ void Wiretap::on_reply(const Call& call, const Bytes& frame) {
   if (frame.front() != 0) return;
   if (request_in<LocateSteps>(call.payload)) referee_.reach("steps were located");
   dispatch<Store, Remake, MakeChunks, Keep, Append, ListHolds, ledger::Canvass, ledger::Submit,
-           DropSpares, Inventory, SearchMarks>(call, frame);
+           DropSpares, Inventory, Bundle, SearchMarks>(call, frame);
 }
 
 sim::Storage& Wiretap::disk_of(const os::Address& recorder) {
@@ -211,6 +213,14 @@ void Wiretap::on(const Call& call, const Inventory& inventory, const Inventory::
   }
   if (!inventory.usage().trouble().empty()) referee_.was_full[recorder] = studio_.universe.now();
   evicted_bytes_[recorder] = inventory.usage().counters().at("evicted_bytes");
+}
+
+void Wiretap::on(const Call& call, const Bundle& bundle, const Bundle::Reply& /*reply*/) {
+  referee_.reach("reports were bundled");
+  const auto bundled = format::parse<Bundle::Inventories>(
+      format::decompress(bundle.inventories(), limits::kMessageBytes), "a bundle");
+  for (const Bytes& inventory : bundled.inventories())
+    on(call, format::parse<Inventory>(inventory, "a report"), Inventory::Reply());
 }
 
 // Rule 38, whether or not the asker goes by it. No steady clock stands still here.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/delegates.pb.h"
 #include "protocol/directory.pb.h"
 #include "simulation/autopsy.hpp"
 #include "simulation/ledger_tap.hpp"
@@ -32,6 +33,7 @@ class Wiretap {
   void on(const Call& call, const protocol::DropSpares& drop, const protocol::DropSpares::Reply&);
   void on(const Call& call, const protocol::Inventory& inventory,
           const protocol::Inventory::Reply& reply);
+  void on(const Call& call, const protocol::Bundle& bundle, const protocol::Bundle::Reply& reply);
   void on(const Call& call, const protocol::ListHolds& question,
           const protocol::ListHolds::Reply& reply);
   void on(const Call& call, const protocol::SearchMarks&,
