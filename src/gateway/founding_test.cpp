@@ -259,8 +259,10 @@ TEST_P(FoundingAsTheSetUpEnds, LeavesTheGatewayAdmitted) {
   running.erase("west");
   save_mark({"d", "e", "f"});
   universe.run_for(GetParam() * 1ms);
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) running.erase(name);
+  // Or the old leader's last heartbeat would tell the emptied ones of its ledger.
+  universe.run_for(2 * universe.wires.usual_delay);
   for (const char* name : {"a", "b", "c", "d", "e", "f"}) {
-    running.erase(name);
     universe.storage(name) = {};
     start_recorder(name);
   }

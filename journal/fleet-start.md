@@ -1,0 +1,48 @@
+# Starting a thousand machines together
+
+## The problem
+
+Started together, 1,000 machines never founded a ledger. [The simulation](fleet-simulation.md) shows why. Every recorder called all 32 seeds, polled them again in its turn, and then joined and watched the founder while it was alone.
+
+## Options
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Who founds | The seeds. All must answer anyway, so nothing is lost, and the poll is the same one as before | The lowest key on the ring: it must wait for the ring to settle. A gateway: a cluster needs none |
+| How a seed knows that it is one | Its first callers say so | By its address in the settings alone, which fails with DNS names |
+| A lone keeper | It invites 24. The rest come at about 30 a second until it has recruited | Hiding its ledger from others' searches: see below |
+| Joins | Through delegates, in one change a second each | Spread over 20 s, which takes minutes at 10,000 and delays every later recorder |
+| The leader's pace | Only while requests often meet | Ten rounds a second, always. A script's edits would take 100 ms each, where they take one round trip |
+
+Clusters of up to 16 found as before, and those of up to 64 join as before.
+
+## What each change gains
+
+Seed 1 with 1,000 machines, on top of a20182fa, with one change taken out at a time. The ledger was then still hidden from searches.
+
+| Without | Changes, s | All joined, s | Otherwise |
+|---|--:|--:|---|
+| Nothing | 6.4 | 11.8 | The busiest seed has 181 packets a second, and the leader 1,106 |
+| Sparing the lone founder | Never | Never | 17 recorders tried to lead |
+| Joins through delegates | | Not in 58 s | The keepers cannot hear each other |
+| One seed for a first contact | 10.1 | 16.5 | 680 at a seed, with drops |
+| Only seeds found | 8.4 | 10.1 | 4 recorders led, and 33 more were canvassed |
+| Searching among links, not seeds | 5.3 | 9.5 | 352 at a seed, with drops. It is quicker, but grows with the fleet |
+| Keepers that are not seeds | 6.7 | 12.0 | 1,244 at the leader |
+| The leader's pace | 6.4 | 11.8 | 1,182 at the leader. It matters under load: 50 readers cost nine keepers under 200 calls a second |
+
+Without the first two, the collapse sustains itself.
+
+## Wrong guesses
+
+- **That hiding a new ledger would spare its founder** (73109dc9). Another seed's poll passed the news to its whole roster, and 150 recorders then held the founder up for 3 s.
+  And after `tickrec rebuild` the lone keeper is already being watched by half the fleet. It was offered 4,170 packets a second, and had no quorum after 30 s. Holding callers back covers both: changes are taken 5.4 to 5.7 s after a rebuild.
+- **That one meeting of two requests shows a crowd.** A gateway's read beside a script then slowed the script for a second. It now takes more than four meetings a second.
+- **That joining slowly was harmless.** The first mark ended [the set-up](admission.md) while some recorders were still outside. When all lost power 5 s after the start, nine of 1,000 came back as strangers, and stored nothing.
+  Gateways now admit recorders as they report, and the set-up's last call grows with the fleet. The price: a drill that starts within 30 s of a large new cluster's first mark is admitted too.
+
+## Left as it was
+
+- With no seeds, several recorders of a large fleet may found at once: seven did. Their ledgers become one.
+- After an outage every recorder asks the leader once for its newest entry. That delays changes by about 5 s, and does not repeat.
+- `tests/model/joining.pml` is unchanged. A batch is judged join by join, and no safeguard has moved.
