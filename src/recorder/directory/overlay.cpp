@@ -18,7 +18,8 @@ constexpr os::Duration kGossipTimeout = 1s;
 // Until one answers. A longer list is a larger fleet's, which may all be starting.
 constexpr os::Duration kFirstSeedPause = 250ms;
 constexpr size_t kFewSeeds = 8;
-constexpr os::Duration kLongestSeedPause = 8s;
+constexpr os::Duration kLongestSeedPause = 8s;  // Or, if longer, so many first pauses:
+constexpr int kMostFirstPauses = 24;
 // Once there is a roster, seeds are called only in case they lead to another part of the cluster.
 // All other recorders together then make about one such call in this time,
 constexpr os::Duration kFleetsSeedPeriod = 1s;
@@ -147,7 +148,8 @@ os::Task<> Overlay::keep_in_touch() {
 }
 
 os::Task<> Overlay::keep_calling_seeds() {
-  protocol::Backoff slow_seeds(2 * first_seed_pause_, kLongestSeedPause);
+  protocol::Backoff slow_seeds(2 * first_seed_pause_,
+                               std::max(kLongestSeedPause, kMostFirstPauses * first_seed_pause_));
   for (os::Time called = os::Time::min();;) {
     // One that is on the roster is in this part of the cluster.
     std::erase_if(unmet_seeds_, [&](const os::Address& seed) {
@@ -165,6 +167,7 @@ os::Task<> Overlay::keep_calling_seeds() {
     co_await os::sleep(host_.loop, first_seed_pause_);
     // A refusal costs a seed's machine little. Silence may mean that it has too many callers.
     const bool is_slow = seeds_being_called_ > 0;
+    if (is_slow && first_seed_pause_ > kFirstSeedPause) contact_.clear();
     if (is_slow) co_await os::sleep_until(host_.loop, called + slow_seeds.next(host_.random));
   }
 }

@@ -182,6 +182,8 @@ std::vector<os::Address> Member::to_search() const {
   if (knows_only_a_few()) return with_seeds(others_.near());
   std::vector<os::Address> addresses = others_.answering();
   const bool has_been_member = client_.keepers().established();
+  // Its first contact is still under way, and thousands may be waiting for the same seeds.
+  if (addresses.empty() && !has_been_member && options_.seeds.size() > kFewRecorders) return {};
   if (addresses.empty()) addresses = has_been_member ? with_seeds(others_.all()) : others_.near();
   std::erase_if(addresses, is_disowned);
   if (has_been_member || addresses.empty()) return addresses;

@@ -22,6 +22,8 @@ constexpr os::Duration kShunTime = 10s;
 // While a cluster is being upgraded, between looks for a server that has been.
 constexpr os::Duration kOlderPause = 5s;
 constexpr size_t kSeedsBeforeGateway = 4;
+constexpr size_t kFewSeeds = 16;
+constexpr os::Duration kLongestPauseInCrowd = 24s;
 
 }  // namespace
 
@@ -52,7 +54,9 @@ os::Task<> Attendant::require_in_touch() {
 
 os::Task<> Attendant::keep_attending() {
   protocol::Backoff backoff(50ms, kHeartbeat);
+  protocol::Backoff crowded(kAttendTimeout, kLongestPauseInCrowd);
   for (Contact contact = next_contact();;) {
+    const os::Time called = host_.loop.now();
     Attend request;
     *request.mutable_worker() = state_();
     request.set_is_first_contact(contact.is_first);
@@ -69,7 +73,11 @@ os::Task<> Attendant::keep_attending() {
         enlist_with(all);
         co_await os::sleep(host_.loop, has_heard_gateway() ? kOlderPause : kHeartbeat);
       } else {
-        co_await backoff.wait(host_);
+        // Thousands may be starting together, and a silent seed has too many of them (rule 39).
+        const bool is_crowd = contact.is_first && seeds_.size() > kFewSeeds &&
+                              host_.loop.now() >= called + kAttendTimeout;
+        const os::Duration pause = (is_crowd ? crowded : backoff).next(host_.random);
+        co_await os::sleep(host_.loop, pause);
       }
       contact = next_contact();
       continue;
@@ -83,6 +91,7 @@ os::Task<> Attendant::keep_attending() {
       continue;
     }
     backoff.reset();
+    crowded.reset();
     first_contacts_ = 0;
     co_await os::sleep(host_.loop, protocol::heartbeat_of(*reply));
   }

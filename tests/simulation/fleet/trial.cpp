@@ -72,8 +72,7 @@ class Trial {
     universe_.run_for(1s);
     press_for(10s, "first");
     universe_.run_for(all_started + kStartTime - universe_.now());
-    universe_.run_until([this] { return founded_s_ == INFINITY || joined_s_ < INFINITY; },
-                        kLongestJoining);
+    universe_.run_until([this] { return joined_s_ < INFINITY; }, kLongestJoining);
     tasks_.cancel();
     print("start", census);
     at_most("seconds until the ledger takes changes", founded_s_, kFoundingSeconds);
@@ -178,6 +177,8 @@ class Trial {
       if (changed) break;
     }
     founded_s_ = seconds_in(universe_.now() - start);
+    fmt::print(out_, "The ledger takes changes after {:.1f} s.\n", founded_s_);
+    std::fflush(out_);
     protocol::ReadLedger members;
     members.add_ranges()->set_first(Bytes(ledger::kMemberRows));
     members.mutable_ranges(0)->set_end(ledger::end_of(ledger::kMemberRows));

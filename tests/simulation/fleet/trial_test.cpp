@@ -8,25 +8,34 @@
 namespace tickrec::simulation::fleet {
 namespace {
 
-using testing::IsEmpty;
-
-struct AThousandMachines : testing::Test {
-  AThousandMachines() { log::set_level(log::Level::kOff); }
-};
-
-TEST_F(AThousandMachines, DISABLED_StartTogetherRestAndVerifyABacklog) {
-  Verdict verdict = run_trial(1, {.last_phase = Phase::kBacklog}, stdout);
-  EXPECT_THAT(verdict.violations, IsEmpty())
-      << "see: tickrec-simulate 1 --fleet 1000 --until backlog";
-  EXPECT_GT(verdict.reached["saved"], Plan().backlog);
-  EXPECT_GT(verdict.reached["a mark was looked up"], 300U);
+// Each test starts a fleet of its own, so that they run side by side.
+std::map<std::string, uint64_t> expect_budgets_kept(uint64_t seed, const std::string& from,
+                                                    const std::string& until) {
+  log::set_level(log::Level::kOff);
+  const std::map<std::string, Phase> phases = phases_by_name();
+  const Verdict verdict =
+      run_trial(seed, {.first_phase = phases.at(from), .last_phase = phases.at(until)}, stdout);
+  EXPECT_THAT(verdict.violations, testing::IsEmpty()) << fmt::format(
+      "see: tickrec-simulate {} --fleet 1000 --from {} --until {}", seed, from, until);
+  return verdict.reached;
 }
 
-TEST_F(AThousandMachines, DISABLED_TakeABurstAndFaults) {
-  Verdict verdict = run_trial(2, {.first_phase = Phase::kBurst}, stdout);
-  EXPECT_THAT(verdict.violations, IsEmpty()) << "see: tickrec-simulate 2 --fleet 1000 --from burst";
-  EXPECT_GT(verdict.reached["a copy was destroyed"], 0U);
-  EXPECT_GT(verdict.reached["a mark was looked up"], 1000U);
+TEST(AThousandMachines, StartTogetherRestAndVerifyABacklog) {
+  auto reached = expect_budgets_kept(1, "rest", "backlog");
+  EXPECT_GT(reached["saved"], Plan().backlog);
+  EXPECT_GT(reached["a mark was looked up"], 300U);
+}
+
+TEST(AThousandMachines, TakeABurstAsTwentyCrash) {
+  EXPECT_GT(expect_budgets_kept(2, "burst", "burst")["a mark was looked up"], 900U);
+}
+
+TEST(AThousandMachines, LoseTwoAsFiftyAreCutOff) {
+  EXPECT_GT(expect_budgets_kept(3, "faults", "faults")["a copy was destroyed"], 0U);
+}
+
+TEST(AThousandMachines, RecoverFromAnOutageAndARebuild) {
+  EXPECT_EQ(expect_budgets_kept(4, "outage", "rebuild")["the ledger was rebuilt"], 1U);
 }
 
 }  // namespace
