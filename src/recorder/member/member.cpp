@@ -27,6 +27,7 @@ constexpr os::Duration kFirstSearchPause = 20ms;
 // If all the recorders of a fleet keep asking the keepers, one call comes in this time (rule 37).
 constexpr os::Duration kFleetsCallPeriod = 30ms;
 constexpr size_t kFewRecorders = 16;
+constexpr size_t kRecordersForAKeeper = 120;
 constexpr int kMostFarAsked = 8;
 constexpr int64_t kCalendarNoteGapMs = 60'000;
 
@@ -194,15 +195,20 @@ os::Duration Member::pause_before_asking_keepers() const {
   return host_.random.up_to(2 * kFleetsCallPeriod * others_.fleet_size());
 }
 
-// Rule 37. A fleet would swamp a keeper that is alone, after a founding or a rebuild, and it could
-// then recruit nobody. So it invites a few, and the rest come slowly until there are more keepers.
+// Rule 37. A fleet would swamp the few keepers that there are after a founding or a rebuild, and
+// they could then recruit nobody. So some are invited, and the rest come slowly until there are
+// enough.
 os::Time Member::turn() {
   const ledger::Keepers& keepers = client_.keepers();
-  if (keepers.seats_size() >= ledger::fewest_keepers(options_.copies) || !is_in_large_fleet() ||
-      ledger::seat_of(keepers, self_) >= 0)
-    return os::Time::min();
-  if (turn_.lineage != keepers.lineage())
+  if (!is_in_large_fleet() || ledger::seat_of(keepers, self_) >= 0) return os::Time::min();
+  const size_t enough =
+      std::clamp<size_t>(others_.fleet_size() / kRecordersForAKeeper,
+                         ledger::fewest_keepers(options_.copies), ledger::kMostKeepers - 2);
+  if (std::cmp_greater_equal(keepers.seats_size(), enough)) {
+    turn_ = {keepers.lineage(), os::Time::min()};
+  } else if (turn_.lineage != keepers.lineage()) {
     turn_ = {keepers.lineage(), host_.loop.now() + pause_before_asking_keepers()};
+  }
   return turn_.time;
 }
 
