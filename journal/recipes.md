@@ -55,6 +55,17 @@ The rest is from a shared computer at a load of 50 to 65, so it is rough. Eight 
 **At niceness 19 a worker on a full core took a second just to hear that it was awaited.** It now stays at 10, which costs a step 0.14 ms of waiting ([scheduler.md](scheduler.md)), and rises to 2 for a press.
 The last row still had 5 for that. Its two changes were not timed apart. The worst presses are those at time 0, when every core is making its own rooms' worlds.
 
+Later, with every change and at a load of 33 to 53, in turn:
+
+| The same cells | 0.3.0 | Now |
+|---|--:|--:|
+| First run | 0.12, 1.1; 1.2, 3.1 | 0.02, 1.2; 1.1, 2.6 |
+| Second | 0.10, 1.2; 2.0, 3.6 | 0.02, 1.2; 1.0, 2.6 |
+| Rooms that drift | 0.06, 0.8; 1.8, 3.5 | 0.37, 1.6; 1.4, 2.8 |
+| MB between machines in 10 s | 840 to 900 | about 120 |
+
+So the worst acknowledgement is no better here, and in the one drifting run it was worse. The re-runs also had a new scheduler.
+
 A room that lives 5 s, in ms of processor time. The unrecorded room took 95 to 120 of those, and the same run varied by a fifth.
 
 | | Room and uplink | Workers | Recorders | Stored |
