@@ -36,7 +36,7 @@ Without the first two, the collapse sustains itself.
 ## Wrong guesses
 
 - **That hiding a new ledger would spare its founder** (73109dc9). Another seed's poll passed the news to its whole roster, and 150 recorders then held the founder up for 3 s.
-  And after `tickrec rebuild` the lone keeper is already being watched by half the fleet. It was offered 4,170 packets a second, and had no quorum after 30 s. Holding callers back covers both: changes are taken 5.4 to 5.7 s after a rebuild.
+  And after `tickrec rebuild` the lone keeper is already being watched by half the fleet. It was offered 4,170 packets a second, and had no quorum after 30 s. Holding callers back covers both: changes are taken 1.6 to 5.1 s after a rebuild, in three seeds.
 - **That three keepers are enough to let everybody in.** In one seed a swamped keeper found only two recruits after a rebuild. The fleet then kept all three full, and they never had a quorum. It now waits for a keeper to every 120 recorders, or seven.
 - **That a first contact may be repeated every second.** At 10,000 machines, 3,500 packets a second were offered to each seed, and there was no ledger after 40 s. Workers' calls were 39% of them, and searches for the ledger 34%.
   With over 16 seeds, a recorder now asks nothing more until its first contact is answered, and both wait up to 24 s after silence. The ledger then took changes after 17 s.

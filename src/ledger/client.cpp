@@ -1,6 +1,7 @@
 #include "ledger/client.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "ledger/keepers.hpp"
 #include "ledger/timing.hpp"
@@ -210,7 +211,12 @@ os::Task<> Client::compare_with(std::vector<os::Address> recorders, bool always)
     *question.mutable_known()->mutable_keepers() = keepers_;
   if (const Keepers rival = std::exchange(rival_, {}); rival.established() && disputes(rival)) {
     *question.mutable_disputed() = rival.lineage();
-    for (const protocol::RecorderInfo& seat : rival.seats()) {
+    // A whole fleet may have met the rival. While its own ledger runs, it tells only so many of a
+    // full set of keepers that the rest are no quorum.
+    size_t told = rival.seats_size();
+    if (told == kMostKeepers && !leader_.empty() && outranks(keepers_, rival))
+      told -= quorum_of(told) - 1;
+    for (const protocol::RecorderInfo& seat : rival.seats() | std::views::take(told)) {
       if (std::ranges::count(recorders, seat.address()) == 0) recorders.push_back(seat.address());
     }
   }
