@@ -20,6 +20,8 @@ Only the last was built. Its price is that nothing is verified while no gateway 
 
 My first version named a mark as soon as one holder had reported it. Through delegates the three reports arrive up to a second apart, so "the first holder" changed, and 480 marks took 782 plays. A mark that lacks reports now waits up to 5 s for them, and 480 marks take 480.
 
+A model tester then cut the only worker off from a third of the recorders, and 5 marks of 183 were never verified: their first holder was up, so no other was asked. A holder now says when it reaches no worker, and comes last.
+
 ## Finding the machine's recorder
 
 The ring is by address, so a machine's name leads nowhere. To guess the port would call whatever listens there, and a shared folder may not be shared. But a gateway sees both the worker's and the recorder's machine in reports.

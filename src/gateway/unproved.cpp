@@ -18,14 +18,14 @@ constexpr auto kSampleTime = 2min;
 constexpr uint64_t kSampleSteps = 600;  // A session is worth sampling once it has this many.
 constexpr auto kBuildMemory = 24h;      // A build that no room has run for this long is new again.
 
-const Recorder* holder_to_verify(const Mark& mark) {
+const Recorder* holder_to_verify(const Mark& mark, const std::set<RecorderId>& without_workers) {
   const bool readable =
       mark.state == protocol::MarkSummary::HELD || mark.state == protocol::MarkSummary::SHORT;
   if (!readable || !mark.fact("proof").empty()) return nullptr;
   const KnownHold& window = *mark.window();
   const auto rank = [&](const Copy* copy) {
-    return std::pair(!copy->counts(),
-                     schedule::rank_for(mark.id.view(), copy->recorder->id.view()));
+    return std::tuple(without_workers.contains(copy->recorder->id), !copy->counts(),
+                      schedule::rank_for(mark.id.view(), copy->recorder->id.view()));
   };
   const Copy* first = nullptr;
   for (const Copy& copy : window.copies) {
@@ -41,7 +41,7 @@ Unproved::Unproved(const os::Loop& clock, const Index& index, const Workers& wor
     : clock_(clock), index_(index), workers_(workers), allowance_(kMarksEachSecond, kMarksAtOnce) {}
 
 void Unproved::review(const Mark& mark) {
-  const Recorder* holder = holder_to_verify(mark);
+  const Recorder* holder = holder_to_verify(mark, without_workers_);
   os::Time first_seen = clock_.now();
   if (const auto old = places_.extract(mark.id)) {
     const auto queue = queues_.find(old.mapped().holder);
@@ -56,6 +56,10 @@ void Unproved::review(const Mark& mark) {
 
 void Unproved::name(const Recorder& holder, const protocol::WorkerNews& news,
                     protocol::WorkerNews::Reply& reply) {
+  if (news.reaches_no_worker() ? without_workers_.insert(holder.id).second
+                               : without_workers_.erase(holder.id) > 0) {
+    for (const MarkId& id : holder.marks) review(*index_.marks().find(id));
+  }
   for (const Bytes& build : news.sampled()) {
     if (const auto found = builds_.find(build); found != builds_.end())
       found->second.next_offer = os::kNever;
@@ -108,6 +112,8 @@ void Unproved::name_samples(const Recorder& holder, protocol::WorkerNews::Reply&
   }
   if (now < next_forgetting_) return;
   next_forgetting_ = now + kSampleTime;
+  std::erase_if(without_workers_,
+                [this](const RecorderId& id) { return index_.fleet().find(id) == nullptr; });
   std::erase_if(builds_, [&](const auto& build) { return now - build.second.seen > kBuildMemory; });
 }
 

@@ -10,8 +10,8 @@ namespace tickrec::gateway {
 // Tells each holder which of its marks lack a proof, and which of its live sessions are of a build
 // that has yet to be sampled. The holders see to the rest.
 //
-// A mark is its first holder's, among those that are up. All gateways agree on that without a word,
-// and none remembers what it has said.
+// A mark is its first holder's, among those that are up and reach a worker. All gateways agree on
+// that without a word, and none remembers what it has said.
 class Unproved {
  public:
   Unproved(const os::Loop& clock, const Index& index, const Workers& workers);
@@ -44,6 +44,7 @@ class Unproved {
   const Workers& workers_;
   std::unordered_map<MarkId, Place> places_;
   std::map<RecorderId, Queue> queues_;
+  std::set<RecorderId> without_workers_;
   os::Allowance allowance_;
   std::map<Bytes, Build> builds_;
   os::Time next_forgetting_;

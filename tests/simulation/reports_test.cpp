@@ -270,6 +270,17 @@ TEST_F(Reports, MarksAreVerifiedThoughAHolderItsWorkerAndAGatewayFail) {
   EXPECT_LE(plays(), kMarks + 4);
 }
 
+TEST_F(Reports, AHolderThatReachesNoWorkerLeavesItsMarksToTheOthers) {
+  for (size_t number = 1; number < kMachines; ++number)
+    running.erase("worker on " + machine(number));
+  universe.wires.cut("m10", "m0");
+  universe.wires.cut("m0", "m10");
+  universe.run_for(30s);
+  constexpr size_t kMarks = 15;
+  for (size_t mark = 0; mark < kMarks; ++mark) save(10);
+  EXPECT_TRUE(universe.run_until([&] { return verified() == kMarks; }, 2min));
+}
+
 TEST_F(Reports, AThirdThatAreDownForHalfAMinuteStartNoStormOfRepair) {
   constexpr size_t kMarks = 20 * kMachines;
   for (size_t first = 0; first < kMarks; ++first) save(first, 100'000);

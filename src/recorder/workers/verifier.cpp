@@ -28,6 +28,9 @@ constexpr os::Duration kTimeToEnrol = 2 * protocol::kSlowestHeartbeat;
 constexpr os::Duration kBusyPause = 2s;
 constexpr os::Duration kSilentPause = 10s;
 constexpr size_t kMostTried = 3;  // Workers in a row: the mark itself may be the trouble.
+// After so many calls in a row have failed, it leaves its marks to others for a while.
+constexpr unsigned kUnansweredToStandBack = 2;
+constexpr os::Duration kStandingBack = 2min;
 constexpr size_t kMostSampled = 32;
 // First for a checkpoint that is on its way, and then for one that the room has yet to cut.
 constexpr std::array<os::Duration, 2> kWaitsForACheckpoint = {5s, 75s};
@@ -42,6 +45,8 @@ Verifier::Verifier(os::Host& host, Owner owner)
 void Verifier::tell(protocol::WorkerNews& news) {
   forget_old();
   const os::Time now = host_.loop.now();
+  news.set_reaches_no_worker(unanswered_ >= kUnansweredToStandBack &&
+                             now < last_unanswered_ + kStandingBack);
   const size_t enough = kReadyForEachRunning * (running_ + 1);
   if (jobs_.size() < kMostJobs && ready_.size() < enough) news.set_wanted(enough - ready_.size());
   for (const auto& [key, job] : jobs_) {
@@ -178,8 +183,10 @@ os::Task<Verify::Reply> Verifier::see_through(Verify order, os::Address worker) 
   for (;;) {
     auto reply =
         co_await os::attempt(protocol::call(host_, worker, order, kTimeout, os::Lane::kUpkeep));
+    unanswered_ = reply ? 0 : unanswered_ + 1;
     if (reply && reply->state() == Verify::Reply::WORKING) continue;
     if (!reply) {
+      last_unanswered_ = host_.loop.now();
       // An older worker knows no such call.
       const bool is_older = reply.error().cause() == Cause::kInvalid;
       at_workers_.at(worker).left_until = host_.loop.now() + (is_older ? 1min : kSilentPause);

@@ -70,6 +70,8 @@ class Verifier {
   std::deque<Bytes> sampled_;  // The last builds.
   os::Time sampled_told_until_ = os::Time::min();
   unsigned running_ = 0;
+  unsigned unanswered_ = 0;  // Calls in a row.
+  os::Time last_unanswered_;
   std::map<os::Address, AtWorker> at_workers_;
   std::vector<protocol::WorkerLoad> all_workers_;
   os::Time all_workers_until_;

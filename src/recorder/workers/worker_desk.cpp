@@ -38,7 +38,10 @@ void WorkerDesk::tell(const os::Address& gateway, protocol::Inventory& inventory
   attendance_.tell(news);
   const auto known = gateways_.find(gateway);
   if (known != gateways_.end() && !known->second.is_older) verifier_.tell(news);
-  if (attendance_.roster().size() == 0) news.clear_wanted();
+  if (attendance_.roster().size() == 0) {
+    news.clear_wanted();
+    news.set_reaches_no_worker(true);
+  }
   inventory.set_workers(news.SerializeAsString());
 }
 
