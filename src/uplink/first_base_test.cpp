@@ -31,9 +31,8 @@ class YoungRoom : public TestRig {
     start_recorder(address);
     if (!has_worker) return;
     sim::Process& process = worker_processes.emplace_back(universe, machine_of(address));
-    workers.push_back(
-        &process.start<FakeWorker>(process, machine_of(address), std::vector{address},
-                                   [this](const SessionId&) -> const FakeRoom& { return room; }));
+    workers.push_back(&process.start<FakeWorker>(process, machine_of(address), std::vector{address},
+                                                 std::bind_front(&YoungRoom::room_of, this)));
   }
 
   void let_other_rooms_end_young() {
@@ -48,6 +47,27 @@ class YoungRoom : public TestRig {
       for (const os::Address& to : options.recorders)
         other.run(protocol::call(other.host(), to, request, 1s));
     }
+  }
+
+  const FakeRoom& room_of(const SessionId& id) const {
+    return others.contains(id) ? others.at(id) : room;
+  }
+
+  // Plays another room, with a world of its own, from its start to its end.
+  SessionId play_another() {
+    const SessionId id = protocol::new_session_id("other", universe.random());
+    const FakeRoom::Traits traits{.checkpoint_bytes = kBaseBytes, .recipe = Recipe::kRepeats};
+    FakeRoom& other = others.try_emplace(id, universe.scheduler, id, "map", traits).first->second;
+    sim::Process process(universe, "other", protocol::Role::kRoom);
+    os::Host& host = process.host();
+    const auto spool = host.disk.open(id.hex(), os::Disk::IfMissing::kCreate);
+    const auto& feed =
+        process.start<std::shared_ptr<shared_memory::RoomFeed>>(other.open_feed(host.loop));
+    auto& own = process.start<Uplink>(host, options, *feed, spool, FakeRoom::build);
+    universe.run_for(2s);
+    other.end(shared_memory::RoomState::Phase::kExited);
+    EXPECT_TRUE(process.run(own.finished()));
+    return id;
   }
 
   size_t keys_made() const {
@@ -70,6 +90,7 @@ class YoungRoom : public TestRig {
     return last.number() + 1;
   }
 
+  std::map<SessionId, FakeRoom> others;
   std::deque<sim::Process> worker_processes;
   std::vector<FakeWorker*> workers;
   size_t bytes_sent = 0;
@@ -169,6 +190,35 @@ TEST(FirstBase, OfAnUnmarkedShortRoomIsMadeOnlyForAReader) {
   rig.universe.run_for(3s);
   for (const os::Address& recorder : rig.options.recorders)
     EXPECT_EQ(rig.steps_to_rerun(recorder), rig.room.step().number() + 1);
+}
+
+TEST(FirstBase, ThatIsMadeForAReaderGivesWayToHistory) {
+  YoungRoom rig;
+  rig.recorder_options.budget_bytes = 6 * kBaseBytes;
+  rig.start_recorder("r0:1");
+  rig.universe.run_for(3s);
+  rig.let_other_rooms_end_young();
+  std::vector<SessionId> sessions(10);
+  for (SessionId& id : sessions) id = rig.play_another();
+  ASSERT_EQ(rig.keys_made(), 0);
+
+  sim::Process reader(rig.universe, "reader", protocol::Role::kEngineer);
+  for (int round = 0; round < 3; ++round) {
+    for (const SessionId& id : sessions) {
+      protocol::ListPieces request;
+      request.set_session(id.bytes());
+      *request.mutable_steps() = format::to_steps({Step(), Step(4)});
+      const auto listed = reader.run(protocol::call(reader.host(), "r0:1", request, 10s));
+      const format::WindowPlan plan =
+          format::plan_window({listed.pieces().begin(), listed.pieces().end()}, {Step(), Step(4)});
+      ASSERT_TRUE(plan.whole()) << "in round " << round;
+      rig.universe.run_for(1s);
+      EXPECT_EQ(rig.fetch(plan.checkpoint(), {"r0:1"}).front().id(),
+                rig.room_of(id).checkpoint(Step()).front().id());
+    }
+    rig.start_recorder("r0:1");
+    rig.universe.run_for(3s);
+  }
 }
 
 TEST(FirstBase, IsNeverListedFromAWorkersWrongBytes) {

@@ -46,6 +46,8 @@ class Budget {
   // Checkpoints stop short of live_most(), or the next second of log would evict them again.
   uint64_t for_first_bases() const { return less(live_most(), percent(1)); }
   uint64_t for_later_bases() const { return less(live_most(), percent(2)); }
+  // Of history's room, what bases that were made for readers may take.
+  uint64_t for_made_bases() const { return percent(5); }
   uint64_t eviction_batch() const { return std::min(percent(1), 64 * kMiB); }
 
   // Limits on held bytes. A mark's copy outranks all unmarked history, so repair leaves only what

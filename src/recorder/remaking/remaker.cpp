@@ -265,7 +265,7 @@ os::Task<> Remaker::make_whole_base(format::SessionInfo session) {
   format::Packed base = std::move(writer).finish(format::Piece::BASE);
   made_bytes_ += base.piece.bytes();
   std::ranges::move(keys, std::back_inserter(base.objects));
-  co_await store_.replace_recipe(id, std::move(base));
+  co_await store_.add_made_base(id, std::move(base));
 }
 
 }  // namespace tickrec::recorder

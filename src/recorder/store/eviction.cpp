@@ -14,6 +14,7 @@ using format::Piece;
 
 // A live session reports every 20 s even if it has nothing new, so this is a missed report.
 constexpr os::Duration kShortSilence = 30s;
+constexpr size_t kFewestMadeBases = 3;
 
 // The next thing to take from one session: a piece, all before a step, or else all of it.
 struct Victim {
@@ -44,6 +45,8 @@ std::optional<Victim> oldest_extra(const SessionId& id, const StoredSession& ses
 }
 
 int64_t oldest_arrival(const StoredSession& session) {
+  // Or the oldest session would be evicted to make room for reading it.
+  if (const StoredPiece* made = session.made_base()) return made->arrived_unix_ms;
   for (const Piece::Kind kind : {Piece::LOG, Piece::BASE, Piece::BUILD}) {
     if (const auto pieces = session.after_start(kind)) return pieces.front().second.arrived_unix_ms;
   }
@@ -246,6 +249,27 @@ bool limit_starts(History& history, Changes& changes, uint64_t bytes) {
     changes.session_changed(victim.session);
   }
   return first_over != victims.end();
+}
+
+bool limit_made_bases(History& history, const Holds& holds, Changes& changes, uint64_t bytes) {
+  std::vector<StoredSession*> sessions;
+  for (auto& [id, session] : history.sessions()) {
+    if (session.made_base() != nullptr && !holds.by_session().contains(id))
+      sessions.push_back(&session);
+  }
+  std::ranges::sort(sessions, std::greater<>(), [](const StoredSession* session) {
+    return session->made_base()->arrived_unix_ms;
+  });
+  uint64_t newer_bytes = 0;
+  bool took = false;
+  for (size_t count = 0; StoredSession * session : sessions) {
+    newer_bytes += session->made_base()->bytes();
+    if (++count <= kFewestMadeBases || newer_bytes <= bytes) continue;
+    session->remove(*session->made_base());
+    changes.session_changed(session->id());
+    took = true;
+  }
+  return took;
 }
 
 }  // namespace tickrec::recorder

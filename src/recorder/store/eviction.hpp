@@ -26,6 +26,9 @@ bool evict(History& history, const Holds& holds, Changes& changes, Tier tier, os
            const std::function<bool()>& enough);
 // Evicts from kStarts until that takes at most `bytes`. False if it already did.
 bool limit_starts(History& history, Changes& changes, uint64_t bytes);
+// Removes the oldest bases that can be made again, until they take at most `bytes`. The newest few
+// stay whatever they take, since their readers may still be fetching them. False if none went.
+bool limit_made_bases(History& history, const Holds& holds, Changes& changes, uint64_t bytes);
 
 // Call it after each Store, with the steps of its bases for which there was no room. Log that comes
 // after such a base, or after an evicted one, cannot be restored here, and is logged as evicted.

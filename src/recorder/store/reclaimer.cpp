@@ -211,7 +211,7 @@ bool Reclaimer::evict_some() {
 bool Reclaimer::evict_down_to(uint64_t live_bytes, Tier last_tier) {
   const uint64_t before = volume_.live_bytes();
   const auto enough = [&] { return volume_.live_bytes() <= live_bytes; };
-  bool took = false;
+  bool took = !enough() && limit_made_bases(history_, holds_, changes_, budget_.for_made_bases());
   for (int number = 0; number <= static_cast<int>(last_tier) && !enough(); ++number) {
     const auto tier = static_cast<Tier>(number);
     const bool took_of_tier = evict(history_, holds_, changes_, tier, loop_.now(), enough);

@@ -2,6 +2,7 @@
 
 #include "base/log.hpp"
 #include "base/text.hpp"
+#include "format/remakeable.hpp"
 #include "protocol/copies.hpp"
 #include "recorder/store/recovery.hpp"
 #include "recorder/store/requests.hpp"
@@ -131,7 +132,7 @@ os::Task<> Store::supply(std::span<const format::Object> made, bool is_awaited) 
   if (!is_awaited && note_streamed(bytes)) co_await os::attempt(sync_streamed(made));
 }
 
-os::Task<> Store::replace_recipe(SessionId id, format::Packed first_base) {
+os::Task<> Store::add_made_base(SessionId id, format::Packed first_base) {
   // What is here already must not be evicted to make room for the rest.
   const Pins pins(objects, first_base.piece);
   const uint64_t bytes = objects.cost(first_base.objects) + first_base.piece.ByteSizeLong();
@@ -141,6 +142,8 @@ os::Task<> Store::replace_recipe(SessionId id, format::Packed first_base) {
   co_await reclaimer.make_room(bytes, Reclaimer::Writer::kStream);
   const StoredSession* session = history.find(id);
   if (session == nullptr) co_return;
+  // That keeps the recipe. But a live room may send the same base, and would then count on it.
+  if (!session->live) format::inherit_remakeable(first_base.piece, first_base.piece);
   protocol::Store request;
   *request.mutable_session() = session->info();
   *request.add_pieces() = std::move(first_base.piece);

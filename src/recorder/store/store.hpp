@@ -40,7 +40,7 @@ class Store {
   // Writes objects that some piece or hold is waiting for, as if its room had sent them.
   os::Task<> supply(std::span<const format::Object> made, bool is_awaited);
   // Does nothing if the session has gone meanwhile.
-  os::Task<> replace_recipe(SessionId id, format::Packed first_base);
+  os::Task<> add_made_base(SessionId id, format::Packed first_base);
   // Writes objects that copies have lost. verify() then makes those complete again.
   os::Task<> mend(std::vector<format::Object> found);
   // Reads what has not been read since boot, syncs what is new, and reviews each copy.

@@ -14,6 +14,10 @@ ShelfKey key_of(const Piece& piece, ObjectNumber root) {
   return {steps.first, steps.last, piece.client(), root};
 }
 
+bool is_rooms_first_base(const Piece& piece) {
+  return piece.kind() == Piece::BASE && piece.steps().first() == 0 && piece.remakeable().empty();
+}
+
 }  // namespace
 
 PieceKey PieceKey::of(const Piece& piece) {
@@ -74,10 +78,10 @@ StoredSession::StoredSession(const SessionEntry& entry, const ObjectTable& objec
 StoredPiece* StoredSession::add(const PieceEntry& entry, Pins pins) {
   const Kind kind = entry.piece.kind();
   const ShelfKey key = key_of(entry.piece, pins.numbers().front());
-  const Shelf& bases = shelves_[Piece::BASE];
-  if (kind == Piece::RECIPE && !bases.empty() && bases.begin()->first.first == Step())
+  if (kind == Piece::RECIPE &&
+      std::ranges::any_of(touching(Piece::BASE, key.steps()), is_rooms_first_base))
     return nullptr;
-  if (kind == Piece::BASE && key.first == Step()) remove_recipe();
+  if (is_rooms_first_base(entry.piece)) remove_recipe();
   const auto [stored, is_new] = shelves_[kind].try_emplace(key, *this, entry, std::move(pins));
   if (!is_new) return nullptr;
   stored->second.key_ = &stored->first;
@@ -178,6 +182,13 @@ std::vector<Piece> StoredSession::touching(Kind kind, StepRange steps) const {
 bool StoredSession::has_build() const {
   const Shelf& shelf = shelves_[Piece::BUILD];
   return !shelf.empty() && !format::has_first_answers(Piece::BUILD, shelf.begin()->first.steps());
+}
+
+const StoredPiece* StoredSession::made_base() const {
+  const Shelf& bases = shelves_[Piece::BASE];
+  if (shelves_[Piece::RECIPE].empty() || bases.empty() || bases.begin()->first.first != Step())
+    return nullptr;
+  return &bases.begin()->second;
 }
 
 Step StoredSession::newest_step() const {

@@ -91,7 +91,7 @@ class StoredSession {
   StoredSession(const SessionEntry& entry, const ObjectTable& objects);
 
   // Null if the piece is already here. The caller gives its record a place. A first base takes the
-  // place of a recipe.
+  // place of a recipe, unless it was made from one: its `remakeable` is then set.
   StoredPiece* add(const PieceEntry& entry, Pins pins);
   void remove(Kind kind, const ShelfKey& key);
   void remove(const StoredPiece& piece);
@@ -113,6 +113,8 @@ class StoredSession {
   // Those whose objects are all here, in order.
   std::vector<format::Piece> touching(Kind kind, StepRange steps) const;
   bool has_build() const;
+  // Its first base, if the recipe is still here to make that again.
+  const StoredPiece* made_base() const;
   Step newest_step() const;
   const Coverage& coverage() const;
   // Whether the world of `step` follows from an earlier checkpoint here, once its log has come.
