@@ -37,7 +37,8 @@ def test_idle_connections_give_way_to_a_new_one(make_cluster, said, are_many_cal
         idle[100].sendall(b"0\r\n\r\n" if said else
                           b"GET /health HTTP/1.1\r\nHost: localhost\r\n\r\n")
         assert idle[100].recv(12) == b"HTTP/1.1 200"
-        assert idle[0].recv(1) == b""
+        with contextlib.suppress(ConnectionResetError):  # If it was closed with its bytes unread.
+            assert idle[0].recv(1) == b""
 
 
 def test_an_empty_parameter_of_a_rerun_is_refused(make_cluster):
