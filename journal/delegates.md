@@ -39,7 +39,7 @@ In the simulation at 1,000 machines, one run each. Packets a second at a gateway
 | And a new recorder waits up to 5 s to learn the fleet's size | 644 | 290 | 417 | 698 | 768 |
 
 Without that wait, every recorder made one direct report before it knew that the fleet was large. Those first contacts were 60% of a gateway's packets at the start, and their keep-alives 38% at rest.
-A delegate had 98 packets a second at rest, and the busiest 127, of which 38 were reports.
+A delegate had 98 packets a second at rest, of which 38 were reports, and the busiest 127. Once idle connections were quiet, the busiest delegate had 83 and the busiest gateway 212.
 
 `gateway-bench --recorders 1000 --rooms 4000 --ended-sessions 10000`, with 50,000 marks and 25 new ones a second, on a busy machine, one run each:
 

@@ -38,8 +38,13 @@ The average age fell only to 12 s, since old news is kept for 20 s, so callers m
 | | 0.3.0 | Now |
 |---|--:|--:|
 | Verified a second, simulation of 1,000 machines, 10,000 waiting, 5 s a play | | 116 |
-| The same on 1,000 real machines | about 25 | Not run |
+| The same with 50,000, all saved within 10 s | | 129 |
+| 300 real recorders and workers on one computer | 9 | 125, and none failed |
+| On 1,000 real machines | about 25 | Not run |
 | Plays for 5,343 marks on 100 real machines, through nine faults | | 5,343, and none failed |
 | Calls that leave the holder's machine, for a mark | 55 | None, but a share of a report and of one change |
+
+The run with 50,000 broke other budgets. Announcing 5,000 marks a second to their registrars overflowed machines' queues for half a minute, at 420 packets a second each. Searches then took 2.1 s at the worst, and 4 of 300 look-ups failed.
+Every mark was listed at the end.
 
 With proofs and enrolments gathered for a fifth of a second, each gateway sent the leader 12 changes a second, and the leader had 1,473 packets a second. A large fleet now gathers them for a second.
