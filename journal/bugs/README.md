@@ -4,6 +4,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Lost data
 
+- [Reading sessions that were only recipes evicted them](reading-recipes-evicts-them.md)
+- [A copy that was stored late made `release --newer-than` take an old mark](late-copy-renews-age.md)
 - [A server that crashed as a container's first process left no mark](crash-in-a-container-leaves-no-mark.md)
 - [Three copies on one disk were "saved" under LXC or systemd-nspawn](system-containers-count-thrice.md)
 - [A take-over lost the inputs that a server had put and not yet taken](take-over-drops-waiting-inputs.md)
@@ -270,20 +272,26 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
+- [A pointer to a deleted object made a harmless patch differ](stale-pointer-differs.md)
+- [The page replaced an unseen edit, and lost or hid other things](page-loses-edits-and-answers.md)
+- [A patch's counter outside the world started again in each interval](outside-counter-identical.md)
+- [`status` had no warning while marks were in one zone only](one-zone-is-not-short.md)
+- [A look at a patch before the window showed the original's value](look-before-the-window.md)
+- [An edit to a file that a server reads was "No difference"](edited-data-file-identical.md)
 - [A harmless patch was "Crashed" in a container](container-makes-patch-crash.md)
 - [The doctor called a server "safe to record" that then ran at half speed](doctor-passes-slow-server.md): **partly fixed**
 - [`clients` left stored screenshots out, and did not say so](screenshots-after-crash.md)
 - [A library calls a weak hook of a module that was never loaded](weak-hook-from-unloaded-module.md): **open**
-- [A leak that comes over a second after a leave was proved fixed](slow-leave-leak-proved.md): **open**
-- [One key that is an object hides the order of a table's other keys](script-order-beside-object-key.md): **open**
-- [A local that is renamed and widened hides a change](renamed-widened-local-equivalent.md): **open**
+- [A leak that comes over a second after a leave was proved fixed](slow-leave-leak-proved.md): **partly fixed**
+- [One key that is an object hides the order of a table's other keys](script-order-beside-object-key.md)
+- [A local that is renamed and widened hides a change](renamed-widened-local-equivalent.md)
 - [A rebase kept a queue's heap under a reversed comparator](rebase-takes-reversed-comparator.md)
 - [A rebase took a moved earlier failure for the marked one](rebase-accepts-fixed-build.md)
-- [A flag of an optimised main loop hides a change](optimised-flag-equivalent.md): **open**
+- [A flag of an optimised main loop hides a change](optimised-flag-equivalent.md): **partly fixed**
 - [Characters that move into a string hide a change](moved-chars-to-string-equivalent.md)
 - [A module's function has another address in its library than in the module](module-callback-has-two-addresses.md): **open**
 - [A list had a purged mark, and did not say that it could be that old](emptied-gateway-lists-purged-mark.md): **open**
-- [A server's decoder is not compared once a message has differed](decoder-behind-message-proved.md): **open**
+- [A server's decoder is not compared once a message has differed](decoder-behind-message-proved.md): **partly fixed**
 - [A patch to an optimised main loop was equivalent, though it changed its variables](optimised-main-loop-equivalent.md)
 - [A leak that was put off by one join was proved, if that player stayed](joiners-leak-proved.md)
 - [A server's decoder was not compared once a value had differed](decoder-regression-proved.md)
@@ -708,6 +716,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Hangs and crashes
 
+- [`diff` took the square of a linked list's length](diff-of-a-linked-list.md)
 - [A log that nobody read stopped a room's presses](full-log-pipe-stops-f8.md)
 - [A connection that led nowhere, or to another server, was kept for good](connection-leads-nowhere.md)
 - [An engine's static that `fread`s megabytes of /dev/urandom makes re-runs very slow](engine-static-random-table-hangs.md): **open**
