@@ -44,6 +44,19 @@ Without the first two, the collapse sustains itself.
 - **That joining slowly was harmless.** The first mark ended [the set-up](admission.md) while some recorders were still outside. When all lost power 5 s after the start, nine of 1,000 came back as strangers, and stored nothing.
   Gateways now admit recorders as they report, and the set-up's last call grows with the fleet. The price: a drill that starts within 30 s of a large new cluster's first mark is admitted too.
 
+## Larger fleets
+
+Seed 1, just before 29eb9108. Packets are a second, at the busiest machine at rest. The 1,000 are from a few commits earlier.
+
+| Machines | Changes, s | All joined, s | Gateway | Leader | Keeper | Delegate | Seed | Other |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1,000 | 3.6 | 11 | 214 | 561 | 321 | 85 | 55 | 61 |
+| 3,000 | 4.6 | 14 | 371 | 561 | 435 | 122 | 109 | 84 |
+| 10,000 | 17.1 | Not known | | | | | | |
+
+The run of 10,000 was stopped after 18 minutes of processor time and 10 GB, before its start had ended. So `bench/fleet/simulated` has yet to pass, and the seeds' trend says that it will not.
+At 3,000, the look-ups of the rooms' first ten seconds had a p99 of 0.56 s.
+
 ## Left as it was
 
 - With no seeds, several recorders of a large fleet may found at once: seven did. Their ledgers become one.
