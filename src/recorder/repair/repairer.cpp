@@ -186,13 +186,17 @@ os::Task<protocol::CopySession::Reply> Repairer::copy_session(protocol::CopySess
   co_return protocol::CopySession::Reply();
 }
 
-// A recipe is a copy only where it can be followed.
+// A recipe is a copy only where it can be followed. But a drain must end, so a recorder that is
+// leaving and cannot make the base hands on what it has.
 os::Task<protocol::ListPieces::Reply> Repairer::list_for(os::Address to, SessionId id,
                                                          StepRange steps) {
   if (rests_on_recipe(store_, id, steps)) {
     const protocol::Ping question;
     const protocol::Ping::Reply pong = co_await protocol::call(host_, to, question, kPeerTimeout);
-    if (!pong.remakes()) co_await remaker_.make_first_base(id, steps);
+    if (!pong.remakes()) {
+      const os::Outcome<> made = co_await os::attempt(remaker_.make_first_base(id, steps));
+      if (!made && !directory_.roster().self().draining()) throw Error(made.error());
+    }
   }
   protocol::ListPieces::Reply listed = list_pieces(store_, id, steps);
   if (rests_on_recipe(store_, id, steps))

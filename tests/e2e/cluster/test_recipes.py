@@ -130,6 +130,18 @@ def test_a_drain_gives_the_base_itself_to_a_recorder_that_has_no_worker(cluster,
     expect_rerun(cluster, room, *steps)
 
 
+def test_a_drain_ends_and_loses_no_recipe_though_no_worker_is_left(cluster):
+    room, session = leave_only_a_recipe(cluster.start())
+    spare = cluster.add("recorder")
+    cluster.recorders.append(spare.start())
+    cluster.wait_for_ledger()
+    cluster.tickrec("drain", cluster.recorders[0].listen)
+    cluster.add("worker", machine=spare.name, recorders=spare.listen).start()
+    steps = session, "--from", 0, "--to", 60
+    wait_until(lambda: cluster.tickrec("rerun", *steps, code=None).returncode == 0, "it re-runs")
+    expect_rerun(cluster, room, *steps)
+
+
 @pytest.mark.parametrize("otherwise", ["cells[9] = 1", "abort()"], ids=["differs", "crashes"])
 def test_a_world_that_comes_out_otherwise_is_sent(cluster, tmp_path, otherwise):
     game = Workshop(tmp_path).build(world(f"""
