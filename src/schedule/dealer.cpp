@@ -16,6 +16,8 @@ constexpr os::Duration kLongestTick = 200ms;
 constexpr int kTicksInALifetime = 32;
 // Of the workers that have the job, if no other can be found: until it is given up.
 constexpr os::Duration kFinalSilence = 4s;
+// If a tick takes this long, the caller itself was stopped, and has yet to hear its workers.
+constexpr os::Duration kOwnPause = 1s;
 // A segment may itself be what kills its workers, or they may all be overloaded (rule 18).
 constexpr unsigned kMostFailures = 3;
 // A worker that is not known to be there is given only offers.
@@ -69,6 +71,7 @@ os::Task<Dealt> Dealer::run() {
     if (!has_hope()) break;
     const os::Duration age = host_.loop.now() - began_;
     co_await changed_.wait_for(std::clamp(age / kTicksInALifetime, kShortestTick, kLongestTick));
+    if (host_.loop.now() - began_ > age + kOwnPause) woke_ = host_.loop.now();
   }
   Dealt dealt;
   std::vector<size_t> places;  // Of each seat among the plays.
@@ -171,6 +174,7 @@ bool Dealer::has_hope() const {
     return hand.is_wanted() && hand.silence() < kFinalSilence;
   };
   if (!has_tried_all_ || !workers_where(is_heard).empty()) return true;
+  if (now < woke_ + kFinalSilence && !workers_where(&Hand::is_wanted).empty()) return true;
   if (!choice_.waits || scout_.has_ruled_any_out()) return false;
   return !workers_where(&Hand::is_wanted).empty() ||
          (std::ranges::max(failures_) < kMostFailures && now < last_response_ + kWorkerReturn);
@@ -328,7 +332,10 @@ void Dealer::improve(Table& now) {
   // With one play allowed there is one segment, so that a second can only race or replace it.
   const size_t most_plays = std::max<size_t>(std::min(job_.most_plays, 2 * course_.size()), 2);
   const bool may_add = std::ranges::none_of(now.seats, &Seat::stays);
-  const size_t room = may_add ? most_plays - std::min(most_plays, now.runners.size()) : 0;
+  // One that stands still takes no core, and must leave room for its replacement.
+  const size_t moving = std::ranges::count_if(
+      now.seats, [](const Seat* seat) { return !seat->hand->stands_still(); });
+  const size_t room = may_add ? most_plays - std::min(most_plays, moving) : 0;
   std::vector<WorkerLoad> cores = free_cores(scout_.known(), room);
   now.free_cores = speeds_of(cores);
   const Plan plan = plan_for(now);

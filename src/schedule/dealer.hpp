@@ -67,6 +67,7 @@ class Dealer {
   std::deque<Seat> seats_;
   std::vector<unsigned> failures_;  // Of workers, at each segment.
   os::Time last_response_;
+  os::Time woke_ = os::Time::min();  // From a pause of its own.
   bool has_tried_all_ = false;
   std::optional<size_t> whole_play_;
   bool awaits_starts_ = false;

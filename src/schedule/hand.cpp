@@ -152,6 +152,8 @@ bool Hand::is_lost() const {
   return !ending_ && silence() >= host_.detector.patience(worker().address(), kLostAfter);
 }
 
+bool Hand::stands_still() const { return still_for_ > kLongestStillness; }
+
 void Hand::steer(size_t end, os::Duration work) {
   TICKREC_ASSERT(first() <= end && end <= limit());
   if (ending_ || end == terms_.end) return;
@@ -200,7 +202,7 @@ Runner Hand::as_runner(double opening, const Leg& next, uint64_t steps_before, d
     const double done = usual - static_cast<double>(steps_before) * step + since * runner.speed;
     runner.done = std::clamp(done, 0.0, next.work);
   }
-  if (still_for_ > kLongestStillness) {
+  if (stands_still()) {
     runner.speed = kLeastSpeed;
     runner.lead = std::max(runner.lead, runner.opening / kLeastSpeed);
   }

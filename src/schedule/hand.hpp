@@ -41,6 +41,8 @@ class Hand {
   double share() const { return speed_; }  // Of a core, lately.
   // Whether it has mostly waited for a core of late, and not for its holders, as another would too.
   bool is_starved() const { return is_starved_; }
+  // Whether it has neither had a core nor wanted one for some seconds.
+  bool stands_still() const;
 
   // Moves its end. At or before next(), that withdraws it. `work` is that of all the play.
   void steer(size_t end, os::Duration work);

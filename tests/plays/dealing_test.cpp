@@ -16,9 +16,9 @@ using testing::ElementsAre;
 // A window of four segments, of a second each.
 class Dealing : public testing::Test {
  protected:
-  TimedWorker& start(const std::string& name, double spare_cores = 1) {
+  TimedWorker& start(const std::string& name, double spare_cores = 1, unsigned slots = 2) {
     sim::Process& process = running.try_emplace(name, universe, name).first->second;
-    auto& worker = process.start<TimedWorker>(universe, process, name);
+    auto& worker = process.start<TimedWorker>(universe, process, name, slots);
     worker.player.spare_cores = spare_cores;
     worker.player.meddle = [this, name](size_t first, size_t place, PlayedSegment* played) {
       if (played == nullptr) starters[first] = name;
@@ -112,12 +112,47 @@ TEST_F(Dealing, AQuickWorkerIsGivenMoreThanASlowOne) {
   EXPECT_THAT(times_played, Each(1));
 }
 
+TEST_F(Dealing, EveryIdleCoreOfOneWorkerIsUsed) {
+  start("large", 4, 8);
+  begin();
+  EXPECT_LT(finish(), 1300ms);
+  EXPECT_EQ(starters.size(), 4);
+}
+
+TEST_F(Dealing, FewDearWorldsAreFetchedHoweverManyWorkersAreIdle) {
+  window.opening = 1500ms;
+  start_several(8);
+  begin();
+  finish();
+  EXPECT_EQ(outcome.value()->plays.size(), 2);
+}
+
+TEST_F(Dealing, WhatGainsNothingIsLeftWhole) {
+  window.opening = 5s;
+  start_several(4);
+  begin();
+  finish();
+  EXPECT_EQ(outcome.value()->plays.size(), 1);
+}
+
 TEST_F(Dealing, NoMorePlaysRunAtOnceThanAreAllowed) {
   start_several(6);
   begin();
   job.most_plays = 2;
   EXPECT_LT(finish(), 2200ms);
   EXPECT_EQ(starters.size(), 2);
+}
+
+TEST_F(Dealing, PlaysThatStandStillLeaveRoomForOthers) {
+  start_several(6);
+  begin();
+  job.most_plays = 2;
+  Window stuck = window;
+  stuck.wait_to_open = 1h;
+  job.play = [&, dealt = 0](size_t first, size_t) mutable {
+    return (++dealt <= 2 ? stuck : window).play_from(first);
+  };
+  EXPECT_LT(finish(), 6s);
 }
 
 class DealingWithAFaultIn : public Dealing, public testing::WithParamInterface<size_t> {
@@ -200,6 +235,21 @@ TEST_F(Dealing, ACallerThatWasPausedRepeatsNothing) {
   asker.resume();
   EXPECT_LT(finish(), 3450ms);
   EXPECT_EQ(outcome.value()->plays.size(), 4);
+}
+
+TEST_F(Dealing, ACallerBlamesNoWorkerForItsOwnLongPause) {
+  choice.waits = false;
+  start_several(2);
+  begin();
+  universe.run_for(400ms);
+  // So that its tick comes before any reply, as it can over real connections.
+  for (auto& [name, process] : running) process.pause();
+  asker.pause();
+  universe.run_for(20s);
+  asker.resume();
+  universe.run_for(50ms);
+  for (auto& [name, process] : running) process.resume();
+  EXPECT_LT(finish(), 24s);
 }
 
 TEST_F(Dealing, APointThatCannotBeFetchedIsPlayedThrough) {
