@@ -26,12 +26,26 @@ constexpr auto kLongestEcho = 5s;
 
 pid_t supervisor = 0;
 
-// The terminal stops and continues both processes by itself.
+sigset_t only(int signal) {
+  sigset_t signals{};
+  sigaddset(&signals, signal);
+  return signals;
+}
+
+// The terminal sends the last two to both processes. SIGTSTP has a descriptor of its own.
 sigset_t signals_to_take() {
   sigset_t signals;
   sigfillset(&signals);
-  for (const int signal : {SIGTSTP, SIGTTIN, SIGTTOU, SIGCONT}) sigdelset(&signals, signal);
+  for (const int signal : {SIGTSTP, SIGTTIN, SIGTTOU}) sigdelset(&signals, signal);
   return signals;
+}
+
+// The signal is left pending until it stops this process, so a SIGCONT can still cancel it.
+void suspend_with(std::optional<pid_t> server) {
+  const sigset_t suspension = only(SIGTSTP);
+  if (server) kill(*server, SIGTSTP);
+  sigprocmask(SIG_UNBLOCK, &suspension, nullptr);
+  sigprocmask(SIG_BLOCK, &suspension, nullptr);
 }
 
 // A container's first process is also left all orphans.
@@ -47,23 +61,25 @@ void reap(pid_t server, std::optional<int>& servers_status) {
   const int signal = WTERMSIG(status);
   prctl(PR_SET_DUMPABLE, 0);  // Its core would replace the server's.
   std::signal(signal, SIG_DFL);
-  sigset_t only{};
-  sigaddset(&only, signal);
-  sigprocmask(SIG_UNBLOCK, &only, nullptr);
+  const sigset_t fatal = only(signal);
+  sigprocmask(SIG_UNBLOCK, &fatal, nullptr);
   raise(signal);
   _exit(128 + signal);  // A first process cannot kill itself.
 }
 
-[[noreturn]] void supervise(pid_t server, const Fd& signals, const Fd& held) {
+[[noreturn]] void supervise(pid_t server, const Fd& signals, const Fd& held,
+                            const Fd& suspensions) {
   std::optional<int> status;
   std::optional<Clock::time_point> deadline;
-  std::array<pollfd, 2> watched{{{signals.get(), POLLIN}, {held.get(), POLLIN}}};
+  std::array<pollfd, 3> watched{
+      {{signals.get(), POLLIN}, {held.get(), POLLIN}, {suspensions.get(), POLLIN}}};
   while (!status || (watched[1].fd >= 0 && (!deadline || Clock::now() < *deadline))) {
     const auto left = deadline ? std::max(*deadline - Clock::now(), {}) : -1ms;
     const auto left_ms =
         static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(left).count());
     if (poll(watched.data(), watched.size(), left_ms) <= 0) continue;
     if (watched[1].revents != 0) watched[1].fd = -1;
+    if (watched[2].revents != 0) suspend_with(status ? std::nullopt : std::optional(server));
     signalfd_siginfo signal{};
     if (read(signals.get(), &signal, sizeof signal) != sizeof signal) continue;
     const auto number = static_cast<int>(signal.ssi_signo);
@@ -87,16 +103,18 @@ Fd run_under_supervisor() {
   const Fd watched(ends[0]);
   Fd held(ends[1]);
 
-  const sigset_t taken = signals_to_take();
+  const sigset_t taken = signals_to_take(), suspension = only(SIGTSTP);
+  const Fd suspensions(signalfd(-1, &suspension, SFD_CLOEXEC), "watch for signals");
   const Fd signals(signalfd(-1, &taken, SFD_CLOEXEC | SFD_NONBLOCK), "watch for signals");
   std::signal(SIGCHLD, SIG_DFL);  // If that were ignored, nothing would say how the server ended.
   sigset_t before;
   sigprocmask(SIG_BLOCK, &taken, &before);
+  sigprocmask(SIG_BLOCK, &suspension, nullptr);
   supervisor = getpid();
   const pid_t child = fork();
   if (child > 0) {
     held = Fd();
-    supervise(child, signals, watched);
+    supervise(child, signals, watched, suspensions);
   }
   sigprocmask(SIG_SETMASK, &before, nullptr);
   if (child < 0) fail_errno("start the server's process");

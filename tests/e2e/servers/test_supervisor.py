@@ -2,12 +2,14 @@
 import os
 import re
 import signal
+import subprocess
+from pathlib import Path
 
 import pytest
 
 from containers import namespaces
 from harness import BIN, run, wait_until
-from processes import children_of
+from processes import children_of, kill_each
 
 # It says which signal it has taken. SIGUSR1 crashes it.
 SERVER = """
@@ -111,3 +113,36 @@ def test_the_server_does_not_outlive_a_killed_supervisor(servers):
     assert len(server.children()) == 1
     server.signal(signal.SIGKILL)
     server.wait_with_descendants()
+
+
+def is_stopped(pid):
+    return "State:\tT" in Path(f"/proc/{pid}/status").read_text()
+
+
+def test_a_paused_server_is_ended_as_a_service_manager_does_it(servers):
+    server = servers.start_recording(servers.build_text("server.c", SERVER))
+    wait_until(lambda: "playing" in server.output.read_text(), "the server plays")
+    [child] = server.children()
+    os.kill(child, signal.SIGSTOP)
+    wait_until(lambda: is_stopped(child), "it is paused")
+    server.signal(signal.SIGTERM)
+    server.signal(signal.SIGCONT)
+    assert server.wait() == 128 + signal.SIGTERM
+
+
+def test_a_request_to_suspend_stops_the_server_too(servers):
+    """It has a group of its own in this session, since an orphaned group ignores SIGTSTP."""
+    with subprocess.Popen([BIN / "tickrec", "record", "--off", "--",
+                           servers.build_text("server.c", SERVER)], env=servers.env,
+                          stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
+                          process_group=0) as first:
+        try:
+            assert first.stdout.readline() == b"playing\n"
+            both = [first.pid, *children_of(first.pid)]
+            for _ in range(2):
+                first.send_signal(signal.SIGTSTP)
+                wait_until(lambda: all(map(is_stopped, both)), "both are suspended")
+                first.send_signal(signal.SIGCONT)
+                wait_until(lambda: not any(map(is_stopped, both)), "both go on")
+        finally:
+            kill_each([-first.pid])
