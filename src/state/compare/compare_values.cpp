@@ -306,6 +306,7 @@ void compare_array(Walk& walk, const Match& match, Both<uint64_t> at) {
 
 // Nothing says which member is in use. If the patch changes any, all must agree.
 void compare_union(Walk& walk, const Match& match, Both<uint64_t> at) {
+  if (differ_only_in_libcs_notes(walk, match, at)) return;
   const Type& type = match.original();
   const auto is_another_name = [&](const Field& member) {
     return member.type->kind == Kind::kFloat && member.type->size == type.size;

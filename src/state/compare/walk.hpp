@@ -178,6 +178,8 @@ bool compare_as_addresses(Walk& walk, uint64_t address, Both<uint64_t> words);
 bool hold_reshaped_structs(Walk& walk, Both<uint64_t> first, Both<uint64_t> sizes);
 constexpr std::string_view kHoldsReshaped =
     "it holds the bytes of a struct that the patch reshapes";
+// Whether they are locks that are in the same state, of which libc has set up only one.
+bool differ_only_in_libcs_notes(const Walk& walk, const Match& match, Both<uint64_t> at);
 // Whether it has no control characters.
 bool is_text(BytesView text);
 // Whether they are equal, and no word among them could be an address.

@@ -1,8 +1,14 @@
 """A world holds nothing of how libc lays its locks out, since an update of libc may change that."""
+import os
+from pathlib import Path
+
 import pytest
 
-from harness import run
-from workshop import Workshop, world
+from harness import BIN, DIFFERS, run
+from servers import session_in
+from workshop import Workshop, edited, world
+
+OLD_BUILD = os.environ.get("TICKREC_TEST_OLD_BUILD")
 
 # For a game's objects alone, it fills each with other bytes than this machine's libc would.
 OTHER_LIBC = """
@@ -63,3 +69,55 @@ def test_a_library_that_destroys_a_condition_re_runs_on_such_a_libc(tmp_path, de
     file = shop.play(game, 20, lead=10)
     shop.env = usual
     assert shop.json("rerun", file, code=None)["verdict"] == "identical"
+
+
+LOCKS = """
+#include <pthread.h>
+#include <semaphore.h>
+#include <tickrec/server.h>
+pthread_mutex_t mutex;
+pthread_rwlock_t lock;
+pthread_cond_t event;
+sem_t jobs;
+__attribute__((noipa)) void set_up(void) {
+  pthread_mutexattr_t mutexes;
+  pthread_mutexattr_init(&mutexes), pthread_mutexattr_settype(&mutexes, PTHREAD_MUTEX_NORMAL);
+  pthread_mutexattr_setprotocol(&mutexes, PTHREAD_PRIO_INHERIT);
+  pthread_mutex_init(&mutex, &mutexes);
+  pthread_rwlockattr_t locks;
+  pthread_rwlockattr_init(&locks), pthread_rwlockattr_setpshared(&locks, 1);
+  pthread_rwlock_init(&lock, &locks);
+  pthread_condattr_t events;
+  pthread_condattr_init(&events), pthread_condattr_setpshared(&events, 1);
+  pthread_cond_init(&event, &events);
+  sem_init(&jobs, 1, 3);
+}
+int main(void) {
+  set_up();
+  for (int frame = 0; frame < 5; ++frame) tickrec_end_step();
+  tickrec_mark(1, "tester", "");
+}"""
+
+
+def test_locks_that_libc_set_up_as_in_0_3_0_differ_only_by_their_state(servers):
+    def build(source, *options):
+        return servers.build_text("server.c", source, *options,
+                                  name=servers.new_folder() / "server")
+
+    calls = "pthread_mutex_init", "pthread_rwlock_init", "pthread_cond_init", "sem_init"
+    older = build(LOCKS, *(f"-D{call}=__real_{call}" for call in calls),
+                  "-Wl,--unresolved-symbols=ignore-all")
+    rerun = "rerun", servers.record(older).file, "--build"
+    servers.tickrec(*rerun, build(LOCKS))
+    for change in ("1, 3", "1, 4"), ("MUTEX_NORMAL", "MUTEX_RECURSIVE"):
+        servers.tickrec(*rerun, build(edited(LOCKS, *change)), code=DIFFERS)
+
+
+@pytest.mark.skipif(not OLD_BUILD, reason="TICKREC_TEST_OLD_BUILD is not set")
+def test_the_last_release_records_a_new_build_that_has_locks(servers):
+    program, folder = servers.build_text("server.c", LOCKS), servers.new_folder()
+    run(BIN / "tickrec-link", program, env=servers.env)
+    done = run(Path(OLD_BUILD) / "bin/tickrec", "record", "--folder", folder / "sessions", "--",
+               f"{program}.so", env=servers.env)
+    assert "cannot be re-run" not in done.stderr
+    servers.expect_exact(session_in(folder))

@@ -1,6 +1,8 @@
 // Mutexes, read-write locks and spin locks.
 #include "game/server/threads/locks.hpp"
 
+#include <bit>
+
 #include "game/server/threads/interruptions.hpp"
 #include "game/server/threads/lock_layouts.hpp"
 
@@ -66,6 +68,13 @@ int kind_of(const Mutex& mutex) {
   if (mutex.kind != Mutex::kDestroyed && (mutex.kind & Mutex::kRobust) != 0)
     fail_call("it uses a robust mutex (pthread_mutexattr_setrobust), which a server cannot have");
   return mutex.kind & Mutex::kKindBits;
+}
+
+// Rooms and workers of 0.3.0 refuse a build that calls pthread_mutexattr_getrobust().
+bool ask_for_robustness(const pthread_mutexattr_t& options) {
+  pthread_mutexattr_t plain = options;
+  pthread_mutexattr_setrobust(&plain, PTHREAD_MUTEX_STALLED);
+  return std::bit_cast<uint32_t>(plain) != std::bit_cast<uint32_t>(options);
 }
 
 int lock(pthread_mutex_t* mutex, const Patience& patience) {
@@ -151,12 +160,12 @@ extern "C" {
 
 int __wrap_pthread_mutex_init(pthread_mutex_t* mutex, const pthread_mutexattr_t* options) {
   if (!is_emulated(mutex)) return __real_pthread_mutex_init(mutex, options);
-  int kind = PTHREAD_MUTEX_DEFAULT, robustness = PTHREAD_MUTEX_STALLED;
+  int kind = PTHREAD_MUTEX_DEFAULT;
   if (options != nullptr) {
     pthread_mutexattr_gettype(options, &kind);
-    pthread_mutexattr_getrobust(options, &robustness);
+    if (ask_for_robustness(*options)) kind |= Mutex::kRobust;
   }
-  cleared_as<Mutex>(mutex).kind = kind | (robustness == PTHREAD_MUTEX_ROBUST ? Mutex::kRobust : 0);
+  cleared_as<Mutex>(mutex).kind = kind;
   return 0;
 }
 
