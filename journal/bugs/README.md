@@ -194,6 +194,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Marks that do not re-run
 
+- [0.3.0 could not record a new build of a server that sets up a mutex](last-release-refuses-new-locks.md)
 - [An update of glibc ended timed waits at once, and stopped marks from re-running](libc-update-changes-conditions.md): **open for older builds**
 - [One recorder that was cut off denied a re-run](lone-recorder-denies-rerun.md)
 - [An engine's `thread_local` static gets another random number when it is restored](engine-thread-local-draw-diverges.md): **open**
@@ -272,6 +273,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
+- [A recorded server reads an asset in place of another file of its name](asset-hides-a-namesake.md): **open**
+- [An unchanged server "Differed" from its mark of 0.3.0, by its locks](older-locks-differ.md)
 - [A pointer to a deleted object made a harmless patch differ](stale-pointer-differs.md)
 - [The page replaced an unseen edit, and lost or hid other things](page-loses-edits-and-answers.md)
 - [A patch's counter outside the world started again in each interval](outside-counter-identical.md)
@@ -716,6 +719,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Hangs and crashes
 
+- [`tickrec record` did not pass on a request to suspend or to go on](supervisor-keeps-job-control.md)
 - [`diff` took the square of a linked list's length](diff-of-a-linked-list.md)
 - [A log that nobody read stopped a room's presses](full-log-pipe-stops-f8.md)
 - [A connection that led nowhere, or to another server, was kept for good](connection-leads-nowhere.md)
@@ -803,6 +807,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Other promises
 
+- [A real change is `inconclusive` if the patch also reshapes a struct that the game casts](cast-struct-doubts-a-change.md): **open**
+- [A true fix is `inconclusive` if its check fails once a lobby's player has come back](early-joiner-rejoins-closed-lobby.md): **open**
 - [A server's C++ library did not link if two of its files used one template](library-with-shared-template.md)
 - [A worker that was a container's first process kept zombies](first-process-keeps-zombies.md)
 - [`record --stats FILE` was written to the server's folder](stats-follow-chdir.md)

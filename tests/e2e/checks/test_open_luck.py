@@ -3,7 +3,7 @@ import pytest
 
 from test_obligations import (CORPSES, EACH_SHOT, LARGER_POOL, NO_HARM, POOL, SHOTS, VISITS,
                               verdicts_of)
-from workshop import JOIN, LEAVE, Workshop, edited, world
+from workshop import INPUT, JOIN, LEAVE, Workshop, edited, world
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -63,3 +63,16 @@ def test_a_marked_failure_among_many_of_another_bug_is_not_proved_by_luck(shop):
         if (n == 410) harm = !dice;""")
     assert verdicts_of(shop, game, [("harm = 1;", "++dice;")], 430, [], *shop.check(NO_HARM),
                        "--from", 0) == ["inconclusive"]
+
+
+def test_a_fix_is_not_doubted_for_a_join_that_a_closed_lobby_ignores(shop):
+    game = world("int harm = 0; bool is_in[3] = {};", """
+        for (const auto& action : actions) {
+          if (action.kind == TICKREC_ACTION_JOIN && n < 500) is_in[action.client] = true;
+          if (action.kind == TICKREC_ACTION_LEAVE) is_in[action.client] = false;
+          if (tickrec::data_of(action) == "rocket" && is_in[action.client]) harm = 2;
+        }
+        if (n > 500 && !is_in[1] && !is_in[2]) harm = 1;""")
+    moves = [(10, JOIN, 1, "x"), (20, JOIN, 2, "x"), (900, INPUT, 2, "rocket")]
+    assert verdicts_of(shop, game, [("harm = 2", "harm = 0")], 950, moves, *shop.check(NO_HARM),
+                       lead=950) == ["proved"]

@@ -61,3 +61,11 @@ def test_nor_does_it_show_a_value_that_is_ignored(shop):
     report = shop.try_patch(game_of("double", "numbers"), "/* more */", "live->hp -= n == 70;",
                             flags=["--ignore", "live.hp"])
     assert report["verdict"] != "differs"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_struct_that_is_cast_is_not_taken_for_one(shop):
+    game = world("Unit* unit = new Unit{}; Place* place = (Place*)unit;", "/* more */",
+                 "struct Place { float a, b; }; struct Unit { float x, y; /* field */ int hp; };")
+    report = shop.try_patch(game, "/* field */", "long mp;", "/* more */", "unit->hp += n == 70;")
+    assert report["verdict"] == "differs"

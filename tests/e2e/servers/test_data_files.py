@@ -106,3 +106,17 @@ def test_an_asset_that_is_gone_is_named(servers, data):
     run(BIN / "tickrec-link", program, env=servers.env)
     (data / "damage.cfg").unlink()
     assert "damage.cfg" in run(BIN / "tickrec-link", program, env=servers.env, code=2).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+@pytest.mark.parametrize("first", [
+    'chdir("map");',
+    'FILE* out = fopen("data/damage.cfg", "w"); fputs("20", out), fclose(out);'],
+    ids=["another_folder", "written"])
+def test_an_asset_does_not_hide_another_file_of_its_name(servers, data, first):
+    (servers.folder / "map/data").mkdir(parents=True)
+    (servers.folder / "map/data/damage.cfg").write_text("20")
+    source = "#include <unistd.h>" + edited(SERVER, "int main(void) {", "int main(void) {" + first,
+                                            'tickrec_mark(1, "tester", "");', "return damage;")
+    program = servers.build_text("server.c", source, "--tickrec-assets=data")
+    assert servers.tickrec("record", "--off", "--", program, code=None).returncode == 20
