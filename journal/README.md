@@ -19,6 +19,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Services as coroutines on a replaceable host](one-thread-services.md)
 - [Twice as few bytes, or twice as quick to a moment](twice-the-peers.md)
 - [Shortening the first build](build-time.md)
+- [Shortening the whole test run](quicker-tests.md)
 - [Where the time went at 0.3.0, on 100 and 1,000 machines](where-time-goes-0.3.0.md)
 - [The rebuilt fleet on 100 machines](fleet-on-100-machines.md)
 - [Simulating a fleet whose packets are dear](fleet-simulation.md)

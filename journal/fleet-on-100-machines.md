@@ -37,3 +37,50 @@ Every gate held, without part 3 of Tick. G was 0.65 s, against 0.76 s on the mac
 
 No machine waited for a disk. The last were last because of where they played: pieces went to machines with rooms while those without were mostly idle.
 The very last waited 5 s in every piece's restore, as two of its holders were destroyed. Rooms still left 79 "slow" disks.
+
+## 9d6f7689
+
+The same run on other machines, with leases, the new rules for leaving a recorder, better probes, and workers that are no longer at niceness 19. G was 0.63 s. The changes were not timed one by one.
+**It failed Tick and Recovers.** Tick's p99.9 was 0.65 ms against 0.5: the middle machine had 0.36 ms in both runs, and four had 1 to 1.6 here. Recovers compared a p99 of 1.03 s before the faults with 1.55 s after. Neither is traced.
+
+| Presses, ms | Median | 90% | 99% | Last | Longest phase of the slowest tenth, in |
+|---|--:|--:|--:|--:|--:|
+| **all: 346** | 739 | 1760 | 2960 | 3760 | |
+| save | 50 | 123 | 910 | 3170 | 1 |
+| command | 15 | 36 | 257 | 473 | 0 |
+| find | 68 | 144 | 400 | 1290 | 2 |
+| dispatch | 89 | 409 | 1240 | 1380 | 10 |
+| restore | 105 | 262 | 555 | 784 | 0 |
+| catch_up | 0 | 41 | 185 | 545 | 0 |
+| play | 334 | 746 | 1660 | 1900 | 22 |
+| rest | 9 | 21 | 54 | 231 | 0 |
+| **in_burst: 45** | 1860 | 2630 | 3760 | 3760 | |
+| save | 74 | 241 | 925 | 925 | 0 |
+| command | 18 | 75 | 309 | 309 | 0 |
+| find | 113 | 317 | 440 | 440 | 0 |
+| dispatch | 364 | 1170 | 1380 | 1380 | 1 |
+| restore | 167 | 425 | 751 | 751 | 0 |
+| catch_up | 0 | 86 | 185 | 185 | 0 |
+| play | 872 | 1640 | 1900 | 1900 | 4 |
+| rest | 15 | 40 | 231 | 231 | 0 |
+
+| The 99%, or else the figure | The must, on 1,000 | 9d6f7689 |
+|---|--:|--:|
+| F8-to-rerun, s: ordinary; at a fault; in the burst; in the first 10 s | 1.5; 3; 3; 3 | **1.54**; 2.96; **3.8**; **3.5** |
+| Acknowledgement, s: the same | 0.3; 1; 1; 2 | 0.19; 0.79; 0.90; **2.4** |
+| Finding a mark; a search; `status`, s | 0.3; 1; 1 | **0.40**; 0.12; 0.19 |
+| The ledger takes changes, s | 30 | 5.2 |
+| Rooms that left a slow disk or a recorder that stayed behind | 2% | 0 |
+| A room's recording: CPU; memory; bytes against naive | 2%; 80 MB; 5% | 1.7%; 77 MB; 3.6% |
+| Late steps after the first 10 s, with no control | 0.2% | **0.8%** |
+
+| Cores, % | Games and driver | Services | Plays | Network and others | Taken by the host | Idle | Packets a second | Connections |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| With rooms, quiet | 40 | 4 | 0 | 8 | 1 | 48 | 192 | 124 |
+| With rooms, in the first 10 s | 41 | 25 | 2 | 9 | 3 | 20 | 241 | 85 |
+| Without rooms, quiet | 2 | 2 | 16 | 7 | 2 | 71 | 213 | 202 |
+| The busiest gateway, quiet | 2 | 6 | 0 | 9 | 6 | 78 | 236 | 171 |
+
+**What stands in the way.** Nothing in the middle is full. The slowest tenth is nearly all the burst, where 50 plays share the spare cores, so a press must cost less processor time: 0.89 s now, for a G of 0.63.
+An ordinary press spends 0.7 s, of which 64 ms find it, 85 wait for split points from the room's core, and 99 restore. The limit allows about 90 ms for those three together.
+Uplinks still logged 89 failures of recorders, where nine machines had faults. One re-run of 377 was placed beside its data.
