@@ -18,6 +18,6 @@ The same sweep now covers all 18, and loses none.
 | Remember in memory which were made | Tried. After a restart they were history again, and later reads evicted sessions |
 | Keep every recipe beside any base | A restart can bring back a recipe that had failed its trial, and the room's own base would then be dropped for it |
 
-**What is left.** Made bases still take that 5% from the oldest history. With eight readers at once on those 120 MB, 2 of 24 re-runs lost their base before they had fetched it, and gave an error.
+**What is left.** Made bases still take that 5% from the oldest history. With eight readers at once on those 120 MB, 2 of 24 re-runs lost their base before they had fetched it, and gave an error. `FirstBase.DISABLED_ThatIsMadeForAReaderCanBeFetchedAfterManyOthers` shows that. The reader would have to list the session again.
 
 **Test.** `FirstBase.ThatIsMadeForAReaderGivesWayToHistory`.

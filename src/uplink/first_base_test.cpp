@@ -192,33 +192,56 @@ TEST(FirstBase, OfAnUnmarkedShortRoomIsMadeOnlyForAReader) {
     EXPECT_EQ(rig.steps_to_rerun(recorder), rig.room.step().number() + 1);
 }
 
-TEST(FirstBase, ThatIsMadeForAReaderGivesWayToHistory) {
-  YoungRoom rig;
-  rig.recorder_options.budget_bytes = 6 * kBaseBytes;
-  rig.start_recorder("r0:1");
-  rig.universe.run_for(3s);
-  rig.let_other_rooms_end_young();
-  std::vector<SessionId> sessions(10);
-  for (SessionId& id : sessions) id = rig.play_another();
-  ASSERT_EQ(rig.keys_made(), 0);
+// Its first recorder has ten sessions as recipes, and room for the bases of about four.
+struct SmallRecorder : YoungRoom {
+  SmallRecorder() {
+    recorder_options.budget_bytes = 6 * kBaseBytes;
+    restart();
+    let_other_rooms_end_young();
+    for (SessionId& id : sessions) id = play_another();
+    EXPECT_EQ(keys_made(), 0);
+  }
+  void restart() {
+    start_recorder("r0:1");
+    universe.run_for(3s);
+  }
+  // Throws if the session has gone.
+  Piece list_base(const SessionId& id) {
+    const StepRange steps{Step(), Step(4)};
+    protocol::ListPieces request;
+    request.set_session(id.bytes());
+    *request.mutable_steps() = format::to_steps(steps);
+    const auto listed = reader.run(protocol::call(reader.host(), "r0:1", request, 10s));
+    const format::WindowPlan plan =
+        format::plan_window({listed.pieces().begin(), listed.pieces().end()}, steps);
+    if (!plan.whole()) fail(Cause::kNotFound, "session {} has gone", id);
+    return plan.checkpoint();
+  }
 
-  sim::Process reader(rig.universe, "reader", protocol::Role::kEngineer);
+  std::array<SessionId, 10> sessions;
+  sim::Process reader{universe, "reader", protocol::Role::kEngineer};
+};
+
+TEST(FirstBase, ThatIsMadeForAReaderGivesWayToHistory) {
+  SmallRecorder rig;
   for (int round = 0; round < 3; ++round) {
-    for (const SessionId& id : sessions) {
-      protocol::ListPieces request;
-      request.set_session(id.bytes());
-      *request.mutable_steps() = format::to_steps({Step(), Step(4)});
-      const auto listed = reader.run(protocol::call(reader.host(), "r0:1", request, 10s));
-      const format::WindowPlan plan =
-          format::plan_window({listed.pieces().begin(), listed.pieces().end()}, {Step(), Step(4)});
-      ASSERT_TRUE(plan.whole()) << "in round " << round;
+    for (const SessionId& id : rig.sessions) {
+      const Piece base = rig.list_base(id);
       rig.universe.run_for(1s);
-      EXPECT_EQ(rig.fetch(plan.checkpoint(), {"r0:1"}).front().id(),
+      EXPECT_EQ(rig.fetch(base, {"r0:1"}).front().id(),
                 rig.room_of(id).checkpoint(Step()).front().id());
     }
-    rig.start_recorder("r0:1");
-    rig.universe.run_for(3s);
+    rig.restart();
   }
+}
+
+// Open: journal/bugs/reading-recipes-evicts-them.md.
+TEST(FirstBase, DISABLED_ThatIsMadeForAReaderCanBeFetchedAfterManyOthers) {
+  SmallRecorder rig;
+  std::vector<Piece> bases;
+  bases.reserve(rig.sessions.size());
+  for (const SessionId& id : rig.sessions) bases.push_back(rig.list_base(id));
+  EXPECT_NO_THROW(rig.fetch(bases.front(), {"r0:1"}));
 }
 
 TEST(FirstBase, IsNeverListedFromAWorkersWrongBytes) {
