@@ -279,6 +279,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [The page replaced an unseen edit, and lost or hid other things](page-loses-edits-and-answers.md)
 - [A patch's counter outside the world started again in each interval](outside-counter-identical.md)
 - [`status` had no warning while marks were in one zone only](one-zone-is-not-short.md)
+- [`status` named a healthy recorder beside two that were cut off](healthy-recorder-called-unreachable.md)
 - [A look at a patch before the window showed the original's value](look-before-the-window.md)
 - [An edit to a file that a server reads was "No difference"](edited-data-file-identical.md)
 - [A harmless patch was "Crashed" in a container](container-makes-patch-crash.md)

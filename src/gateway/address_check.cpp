@@ -24,6 +24,29 @@ void warn_of(std::string_view servers, std::vector<std::string> addresses,
       servers, count, fmt::join(addresses, ", ")));
 }
 
+using UnreachedBy = std::map<os::Address, std::vector<os::Address>>;
+
+// One that cannot be called, and cannot call several others, is itself cut off (rule 40). Its word
+// then counts against nobody, so those that complain of most are judged first.
+std::set<os::Address> to_blame(const UnreachedBy& unreached_by) {
+  std::map<os::Address, size_t> accusers;
+  std::multimap<size_t, os::Address, std::greater<>> by_complaints;
+  for (const auto& [from, unreached] : unreached_by) {
+    for (const os::Address& address : unreached) ++accusers[address];
+    by_complaints.emplace(unreached.size(), from);
+  }
+  std::set<os::Address> blamed;
+  for (const auto& [complaints, from] : by_complaints) {
+    if (complaints <= 1 || accusers[from] == 0) continue;
+    blamed.insert(from);
+    for (const os::Address& address : unreached_by.at(from)) --accusers[address];
+  }
+  for (const auto& [address, count] : accusers) {
+    if (count > 0) blamed.insert(address);
+  }
+  return blamed;
+}
+
 }  // namespace
 
 void AddressCheck::hear(const Recorder& from, const protocol::Inventory& inventory) {
@@ -48,8 +71,7 @@ void AddressCheck::warn(protocol::GetStatus::Reply& status) const {
                          std::max(recorder.up_since, other->second->up_since) + kSilence)
       recorders.insert(printable(recorder.info.address()));
   }
-  std::map<os::Address, std::vector<os::Address>> unreached_by;
-  std::set<os::Address> accused;
+  UnreachedBy unreached_by;
   for (const auto& [id, by_address] : complaints_) {
     const Recorder* from = fleet_.find(id);
     if (from == nullptr || !from->up()) continue;
@@ -60,17 +82,9 @@ void AddressCheck::warn(protocol::GetStatus::Reply& status) const {
       const os::Time since = std::max({complaint.first, recorder.up_since, recorder.started});
       if (std::min(complaint.last, recorder.last_heard) < since + kLastingComplaint) continue;
       unreached_by[from->info.address()].push_back(address);
-      accused.insert(address);
     }
   }
-  // One that cannot be called, and cannot call several others, is itself cut off (rule 40).
-  for (const auto& [from, unreached] : unreached_by) {
-    if (unreached.size() > 1 && accused.contains(from)) {
-      recorders.insert(printable(from));
-    } else {
-      for (const os::Address& address : unreached) recorders.insert(printable(address));
-    }
-  }
+  for (const os::Address& address : to_blame(unreached_by)) recorders.insert(printable(address));
   warn_of("recorders", {recorders.begin(), recorders.end()}, status);
   std::vector<std::string> workers;
   for (const os::Address& address : workers_.uncallable()) workers.push_back(printable(address));
