@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tickrec VERSION 0.3.0 LANGUAGES C CXX ASM)
+project(tickrec VERSION 0.4.0 LANGUAGES C CXX ASM)
 
 option(TICKREC_DEVELOPER "Also build the tests, games, tools and benchmarks" ${PROJECT_IS_TOP_LEVEL})
 set(TICKREC_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")

@@ -1,4 +1,4 @@
-tickrec_library(simulation EXCLUDE main.cpp SHARDS 10 FOLDERS fleet
+tickrec_library(simulation EXCLUDE main.cpp SHARDS 30 FOLDERS fleet
   LINKS tickrec_gateway tickrec_plays tickrec_recorder tickrec_sim tickrec_uplink tickrec_worker)
 target_include_directories(tickrec_simulation PUBLIC ..)
 tickrec_program(tickrec-simulate SOURCES main.cpp LINKS tickrec_simulation)
