@@ -61,6 +61,31 @@ TEST_F(Fencing, ACopyIsFencedThoughItHasLostItsStanding) {
   EXPECT_THAT(copy.usage().trouble(), ::testing::HasSubstr("belongs at m0:7410"));
 }
 
+// A keeper's files are synced apart from the standing, so a snapshot may have only those.
+TEST(FencingOfAnEarlyCopy, HoldsIfOnlyTheKeepersFilesTellOfItsCluster) {
+  Cluster cluster;
+  Machine& original = cluster.add_stopped();
+  cluster.universe.wires.isolate(original.options.machine);
+  original.start();
+  cluster.universe.run_for(1s);
+  Machine& copy = cluster.add_stopped();
+  copy.storage = original.storage.copy();
+  cluster.universe.wires.heal();
+  cluster.seeds = {"m0:7410"};
+  original.crash();
+  original.options.seeds = cluster.seeds;
+  original.start();
+  for (int i = 0; i < 2; ++i) cluster.add_stopped().start();
+  ASSERT_TRUE(cluster.has_keepers(3, 20s));
+  const sim::Storage later = original.storage.copy();
+  for (const auto& file : later.names) {
+    if (file.first.extension() == ".keeper") copy.storage.names.insert(file);
+  }
+  copy.start();
+  cluster.universe.run_for(10s);
+  EXPECT_THAT(copy.usage().trouble(), ::testing::HasSubstr("belongs at m0:7410"));
+}
+
 TEST_F(Fencing, ACopyThatGivesOutItsOriginalsAddressStopsBeforeItCallsAnyoneElse) {
   Machine& copy = add_stopped();
   copy.storage = machines()[0].storage.copy();

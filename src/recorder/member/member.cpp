@@ -3,6 +3,7 @@
 #include "base/log.hpp"
 #include "ledger/admission.hpp"
 #include "ledger/change_form.hpp"
+#include "ledger/keeper/file_format.hpp"
 #include "ledger/reads.hpp"
 #include "ledger/recovery.hpp"
 #include "ledger/row_value.hpp"
@@ -39,6 +40,13 @@ bool names(const google::protobuf::RepeatedPtrField<RecorderInfo>& list, const R
   });
 }
 
+// They are synced apart from the standing, which may know of no ledger yet (rule 30).
+bool has_keepers_files(os::Disk& disk, const os::Path& folder) {
+  return std::ranges::any_of(disk.list(folder), [](const std::string& name) {
+    return ledger::file_number(name).has_value();
+  });
+}
+
 }  // namespace
 
 Member::Member(os::Host& host, const RecorderOptions& options, protocol::Gatekeeper& gatekeeper,
@@ -65,7 +73,7 @@ os::Task<> Member::open() {
   const StoredStanding& stored = standing_.stored();
   client_.learn(stored.keepers());
   if (standing_.is_fenced() && !stored.has_keepers() && !stored.has_old_records() &&
-      store_.holds.size() == 0) {
+      store_.holds.size() == 0 && !has_keepers_files(host_.disk, options_.data)) {
     standing_.become_new();  // It has never been in a cluster.
     co_await standing_.sync();
   }
