@@ -31,9 +31,13 @@ void Candidates::correct(const os::Address& address, const RecorderInfo& info) {
 }
 
 void Candidates::drop_moved() {
+  const Spread held = spread({State::kHeld});
   std::set<Bytes> answered;
   for (const Candidate& candidate : candidates_) {
-    if (candidate.state == State::kHeld || candidate.state == State::kFull)
+    // A holder answers for the other recorders of its machine, which are never asked.
+    const bool is_beside_holder =
+        candidate.state == State::kUntried && held.has_machine(candidate.info);
+    if (candidate.state == State::kHeld || candidate.state == State::kFull || is_beside_holder)
       answered.insert(candidate.info.id());
   }
   answered.erase("");

@@ -37,7 +37,7 @@ class Candidates {
   void learn(const RecorderInfo& info);
   // Takes what an untried one says of itself.
   void correct(const os::Address& address, const RecorderInfo& info);
-  // Gives up each address whose recorder has answered at another.
+  // Gives up each address whose recorder has answered at another, or is now beside a holder.
   void drop_moved();
   void learn_of_zone(const std::string& zone) { zones_.names.insert(zone); }
   void learn_zones(const Place::Reply& placement) { zones_.learn(placement); }

@@ -369,6 +369,17 @@ TEST_F(HoldMaker, DoesNotWaitForTheOldAddressOfARecorderThatIsFull) {
   EXPECT_EQ(make().answer, Answer::kShareFull);
 }
 
+TEST_F(HoldMaker, DoesNotWaitForTheOldAddressOfARecorderOnAHoldersMachine) {
+  for (const char* name : {"a", "b"}) add(name).held_bytes = 100;
+  add("full").answer = Keep::Reply::SHARE_FULL;
+  add("old").refusals = 1000;
+  order.candidates.back().set_id("the same");
+  add("new", "", "a");
+  EXPECT_EQ(make().answer, Answer::kUnreachable);
+  order.candidates.back().set_id("the same");
+  EXPECT_EQ(make().answer, Answer::kShareFull);
+}
+
 TEST_F(HoldMaker, AsksAFourthEarlyIfTheBudgetAllowsAndCallsThatNoTrouble) {
   for (const char* name : {"a", "b"}) add(name);
   add("slow").sync_time = 400ms;
