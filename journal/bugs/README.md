@@ -730,6 +730,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A drain waited for ever for released marks](drain-waits-for-the-bin.md)
 - [Gateways wait for a replaced disk that had an unsaved press](replaced-disk-is-waited-for.md): **open**
 - [A press of an old step waited for recorders that would never answer](old-press-waits-too-long.md)
+- [A press waited for the old address of a recorder beside a holder](press-waits-for-moved-neighbour.md)
 - [A press of an old step never got its answer if its holders were cut off](old-press-fetches-for-ever.md)
 - [One of three recorders that was given up could not be put back](drain-cannot-be-undone.md)
 - [A server's endless loop on another thread makes no hang mark](background-loop-makes-no-mark.md): **open**
@@ -812,6 +813,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A real change is `inconclusive` if the patch also reshapes a struct that the game casts](cast-struct-doubts-a-change.md): **open**
 - [A true fix is `inconclusive` if its check fails once a lobby's player has come back](early-joiner-rejoins-closed-lobby.md): **open**
 - [A server's C++ library did not link if two of its files used one template](library-with-shared-template.md)
+- [An early copy of a keeper's disk was not fenced](early-copy-of-a-keeper.md)
+- [A recipe that never worked keeps its session listed](untried-recipe-stays-listed.md): **open**
 - [A worker that was a container's first process kept zombies](first-process-keeps-zombies.md)
 - [`record --stats FILE` was written to the server's folder](stats-follow-chdir.md)
 - [Every server scanned its whole world after every step](xsave-scans-the-world.md)

@@ -256,6 +256,31 @@ TEST(FirstBase, IsNeverListedFromAWorkersWrongBytes) {
   EXPECT_GT(rig.steps_to_rerun("r0:1"), 0);
 }
 
+// A known issue: journal/bugs/untried-recipe-stays-listed.md. It fails at its last line.
+TEST(FirstBase, DISABLED_ARecipeThatNeverWorkedIsGivenUpOnceAReaderHasTriedIt) {
+  YoungRoom rig(Recipe::kDiffers);
+  rig.let_other_rooms_end_young();
+  for (FakeWorker* worker : rig.workers) worker->time_for_call = 1h;
+  rig.start_uplink();
+  rig.play(3s);
+  rig.kill_uplink();
+  for (FakeWorker* worker : rig.workers) worker->time_for_call = {};
+  rig.start_recorder("r0:1");
+  rig.universe.run_for(3s);
+
+  sim::Process reader(rig.universe, "reader", protocol::Role::kEngineer);
+  protocol::ListPieces request;
+  request.set_session(rig.room.start().session.bytes());
+  *request.mutable_steps() = format::to_steps({Step(), Step(4)});
+  const auto why_unread = [&]() -> std::string {
+    const auto listed =
+        reader.run(os::attempt(protocol::call(reader.host(), "r0:1", request, 10s)));
+    return listed ? "" : listed.error().what();
+  };
+  ASSERT_THAT(why_unread(), testing::HasSubstr("did not make the world"));
+  EXPECT_EQ(why_unread(), "");
+}
+
 TEST(FirstBase, IsSentAtTheEndUnlessItsRecipeHasWorked) {
   for (const Recipe recipe : {Recipe::kDiffers, Recipe::kRepeats}) {
     YoungRoom rig(recipe);
