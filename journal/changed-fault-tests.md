@@ -89,3 +89,18 @@ Another model read the first two, and found them as strict.
 | e3c32e2a, 10a9686f | Eight files of `tests/e2e/cluster` | A change after a restart or a freeze waits for a leader. A backup waits for a crashed room's uplink | On what is answered, yes. On how soon, no | The auditing model |
 | 450ba395 | `test_clocks.py` | An entry is made, and heard by every recorder, before the others are killed | The assertions stand, but they no longer show that a recorder hears the time unprompted | The auditing model |
 | c9463c18 | `test_clients.py` | It does not count checkpoints that a stalled room skips | No, for those. Every other drop is checked as before | The auditing model |
+
+## Since 0.3.0
+
+Model testers who had not made these changes read them. Those that are not listed here were as strict as before.
+
+| Test | Now | Why |
+|---|---|---|
+| `Audit::zones_for_repair` | **Looser.** A full third zone is excused once it has refused a repair | Gateways offer such a recorder nothing, as another test demands |
+| `Marks.ARefusalWaitsForNoRepairWhileEveryGatewayIsDown` | **Narrower.** It has no dead recorders | It asserted the refusal that is now a wait, which has a test of its own |
+| Two tests of the gateway's placement | **Weaker.** They ask nothing about maps | Gateways no longer place by map. Recorders' tests still demand it |
+| `UnprovedTest`, and the test of workers' gossip | **Smaller:** 300 marks for 3,000, and 48 real recorders for 1,000 scripted workers | The parts that they tested were replaced |
+| `test_upgrade.py` | It starts from 0.3.0. **Nothing now opens a mark that 0.2.0 rebased or a value that it recovered** | Only the last release is built |
+| `test_directory.py` | It lets a lease end before it expects an unconfirmed answer | Until then "confirmed" is true |
+| Two tests of `diverged_marks` | They count a worker's own mark if there is one | They passed only if its sample came too late |
+| `test_idle_connections_give_way_to_a_new_one` | A reset counts as closed | A socket that is closed with unread bytes is reset |

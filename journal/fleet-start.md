@@ -62,3 +62,7 @@ At 3,000, the look-ups of the rooms' first ten seconds had a p99 of 0.56 s.
 - With no seeds, several recorders of a large fleet may found at once: seven did. Their ledgers become one.
 - After an outage every recorder asks the leader once for its newest entry. That delays changes by about 5 s, and does not repeat.
 - `tests/model/joining.pml` is unchanged. A batch is judged join by join, and no safeguard has moved.
+
+## On real processes
+
+One run each of `bench/collapse/run`, with 300 machines. 0.3.0 had no ledger after 30 s, and most of its look-ups failed. At 8066c02c the ledger answered after 6.0 s, 52 marks were verified a second, and look-ups took 11 ms at the median and 25 ms at p99.
