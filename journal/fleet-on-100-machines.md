@@ -84,3 +84,7 @@ The same run on other machines, with leases, the new rules for leaving a recorde
 **What stands in the way.** Nothing in the middle is full. The slowest tenth is nearly all the burst, where 50 plays share the spare cores, so a press must cost less processor time: 0.89 s now, for a G of 0.63.
 An ordinary press spends 0.7 s, of which 64 ms find it, 85 wait for split points from the room's core, and 99 restore. The limit allows about 90 ms for those three together.
 Uplinks still logged 89 failures of recorders, where nine machines had faults. One re-run of 377 was placed beside its data.
+
+## The hard cases at 93425447
+
+**The question.** `limits.toml` has never run on the rebuilt fleet. Which phase do its presses wait in, when 30 s windows and heavy rooms share one-core machines? One computer has too few cores for its 400 rooms.
