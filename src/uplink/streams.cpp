@@ -178,6 +178,8 @@ void Streams::retire_surplus() {
     const bool is_surplus = !stream.current() || kept.machines() == session_.options.copies ||
                             kept.has_machine(stream.recorder());
     if (!is_surplus) kept.add(stream.recorder());
+    if (is_surplus && stream.was_answered())
+      log::info("left a recorder", "recorder", stream.recorder().address());
     return is_surplus;
   });
   if (retired == 0 && std::exchange(settled_, true)) return;

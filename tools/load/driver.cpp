@@ -1,4 +1,5 @@
 #include "load/driver.hpp"
+#include "load/departures.hpp"
 
 #include <algorithm>
 
@@ -110,6 +111,7 @@ os::Task<> Driver::load() {
   co_await presses_.finish_pressing();
   log::info("stopping rooms");
   co_await rooms_.stop();
+  count_departures(run_, rooms_, faults_.struck_recorders());
   co_await faults_.end_all();
   co_await presses_.finish();
 }

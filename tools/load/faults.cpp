@@ -38,6 +38,7 @@ void Faults::warn_of(const Event& event, Role role, uint64_t unit) {
   const Machine machine = layout.machine_of(role, unit);
   const bool whole_machine = event.kind == Kind::kDestroy || layout.needs_owner(event);
   if (role != Role::kRecorder && !(whole_machine && machine < layout.recorders().size())) return;
+  struck_recorders_.insert(machine);
   if (event.kind == Kind::kOldDisk)
     return scope_.spawn(warn_of_roll_back(machine, run_.now_s() + event.for_s));
   // A room can leave a failed recorder behind, but not a slow one or the last three.

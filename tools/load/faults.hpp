@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "load/observe.hpp"
 #include "load/presses.hpp"
 #include "load/rooms.hpp"
@@ -21,6 +23,8 @@ class Faults {
   void strike(const Event& event, Role role, uint64_t unit, Machine machine);
   // Ends those that are still in force, and returns when they are undone.
   os::Task<> end_all();
+  // The machines whose recorders have met a fault.
+  const std::set<Machine>& struck_recorders() const { return struck_recorders_; }
 
  private:
   void strike_server(const Event& event, Server& server);
@@ -42,6 +46,7 @@ class Faults {
   Rooms& rooms_;
   Presses& presses_;
   std::vector<std::pair<const LiveRoom*, Connection>> surveyed_;
+  std::set<Machine> struck_recorders_;
   uint64_t disk_faults_ = 0;
   bool ending_ = false;
   os::Signal ended_;

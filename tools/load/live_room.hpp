@@ -57,6 +57,7 @@ class LiveRoom {
   ~LiveRoom();
 
   const RoomPlan& plan() const { return plan_; }
+  const std::filesystem::path& log() const { return launch_.server.log; }
   const Session& session() const { return session_; }
   Fate fate() const { return fate_; }
   // Its server and bots have ended. Its uplink may go on.

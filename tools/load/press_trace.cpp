@@ -50,6 +50,7 @@ Json account_of_presses(const std::vector<PressTrace>& presses) {
     if (press.took_ms == 0) continue;
     by_kind["all"].push_back(&press);
     by_kind[press.kind].push_back(&press);
+    if (!press.stretch.empty()) by_kind[press.stretch].push_back(&press);
   }
   Json accounts = Json::object();
   for (auto& [kind, some] : by_kind) accounts[kind] = account_of(std::move(some));

@@ -143,6 +143,7 @@ void Presses::sample(const PlannedPress& press, const std::string& ending, const
 void Presses::trace(const PlannedPress& press, const std::string& ending, PressTrace more) {
   more.at_s = press.at_s;
   more.kind = ending.empty() ? "ordinary" : ending.substr(1);
+  more.stretch = stretch_at(run_.workload, press.at_s, run_.workload.group_of(press.rank));
   run_.findings.presses.push_back(std::move(more));
 }
 

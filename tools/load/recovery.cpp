@@ -1,5 +1,7 @@
 #include "load/recovery.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace tickrec::load {
@@ -24,6 +26,17 @@ std::string period_at(const Workload& workload, double at_s) {
   if (at_s < kStartS) return "start";
   const std::string phase = phase_at(workload, at_s);
   return workload.events.empty() || phase == "before" || phase == "recovered" ? "quiet" : "events";
+}
+
+std::string stretch_at(const Workload& workload, double at_s, size_t group) {
+  if (period_at(workload, at_s) == "quiet") return fmt::format("quiet, group {}", group + 1);
+  const Event* last = nullptr;
+  for (const Event& event : workload.events) {
+    const bool lasts =
+        event.at_s <= at_s && at_s <= event.at_s + std::max(event.for_s, kAftermathS);
+    if (lasts && (last == nullptr || last->at_s <= event.at_s)) last = &event;
+  }
+  return last == nullptr ? "" : fmt::format("with the {} at {} s", name_of(last->kind), last->at_s);
 }
 
 void sample_in_phase(Tally& tally, const Workload& workload, double at_s, const std::string& name,

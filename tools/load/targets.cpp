@@ -141,6 +141,10 @@ std::string control_plane_rows(const Json& report, bool is_fleet) {
                  "p99", "ms", is_fleet ? Goal{300, 100} : Goal{});
   if (figure(report, "ledger_never_ready") > 0)
     rows += row("The ledger takes changes", kInfinitelySlow, "s", {30, 10}, "");
+  const double left = figure(report, "left/healthy");
+  rows += row("Rooms that left a healthy recorder",
+              100 * left / std::max(1.0, figure(report, "run/rooms")), "%", {is_fleet ? 2. : 0, 0},
+              fmt::format("{} times, and {} for a fault", left, figure(report, "left/struck")));
   if (const double backlog_s = figure(report, "backlog/seconds"); backlog_s > 0) {
     rows += row("Marks verified", figure(report, "backlog/verified") / backlog_s, "/s", {},
                 fmt::format("in the {:.0f} s with a backlog", backlog_s));
