@@ -14,6 +14,8 @@ struct StepCost {
 
   double work_us = 0;   // The processor time of that arithmetic.
   double slept_us = 0;  // The part of `blocked_us` in which it was not waiting for a processor.
+  double early_us = 0;  // The part of `cpu_us` that came before that arithmetic.
+  double preemptions = 0;
   double faults = 0;
   double system_calls = 0;
   double bytes = 0;  // Hashed, compared or copied by the SDK.
@@ -28,6 +30,8 @@ struct StepCost {
     visit("blocked_us", &StepCost::blocked_us);
     visit("work_us", &StepCost::work_us);
     visit("slept_us", &StepCost::slept_us);
+    visit("early_us", &StepCost::early_us);
+    visit("preemptions", &StepCost::preemptions);
     visit("faults", &StepCost::faults);
     visit("system_calls", &StepCost::system_calls);
     visit("bytes", &StepCost::bytes);

@@ -20,10 +20,13 @@ namespace {
 // The game's arithmetic in the current step.
 double work_cpu_us = 0;
 double work_wall_us = 0;
+double work_began_cpu_us = 0;
 
 void time_arithmetic(bool running) {
   const int sign = running ? -1 : 1;
-  work_cpu_us += sign * now_us(CLOCK_THREAD_CPUTIME_ID);
+  const double cpu_us = now_us(CLOCK_THREAD_CPUTIME_ID);
+  if (work_began_cpu_us == 0) work_began_cpu_us = cpu_us;
+  work_cpu_us += sign * cpu_us;
   work_wall_us += sign * now_us(CLOCK_MONOTONIC);
 }
 
@@ -52,7 +55,7 @@ void Stopwatch::attach_to(const std::string& game_library) {
 Stopwatch::Usage Stopwatch::Usage::now() {
   rusage usage{};
   getrusage(RUSAGE_THREAD, &usage);
-  return {usage.ru_nvcsw, usage.ru_minflt + usage.ru_majflt};
+  return {usage.ru_nvcsw, usage.ru_nivcsw, usage.ru_minflt + usage.ru_majflt};
 }
 
 Stopwatch::Stopwatch()
@@ -62,7 +65,7 @@ Stopwatch::Stopwatch()
       cpu_us_(now_us(CLOCK_THREAD_CPUTIME_ID)),
       system_calls_(system_calls()),
       bytes_(tickrec_room_bytes_processed()) {
-  work_cpu_us = work_wall_us = 0;
+  work_cpu_us = work_wall_us = work_began_cpu_us = 0;
 }
 
 StepCost Stopwatch::read() const {
@@ -72,6 +75,8 @@ StepCost Stopwatch::read() const {
   cost.cpu_us = now_us(CLOCK_THREAD_CPUTIME_ID) - cpu_us_ - work_cpu_us;
   cost.wall_us = now_us(CLOCK_MONOTONIC) - wall_us_ - work_wall_us;
   const Usage usage = Usage::now();
+  cost.early_us = std::max(0.0, work_began_cpu_us - cpu_us_);
+  cost.preemptions = static_cast<double>(usage.preemptions - usage_.preemptions);
   cost.faults = static_cast<double>(usage.faults - usage_.faults);
   if (usage.sleeps == usage_.sleeps) return cost;
 

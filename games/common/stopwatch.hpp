@@ -23,6 +23,7 @@ class Stopwatch {
     static Usage now();
 
     long sleeps;
+    long preemptions;
     long faults;
   };
 

@@ -46,6 +46,21 @@ void tally_play(Tally& tally, const std::string& whose, const Added& added, bool
   tally.add(whose + "late_steps", late ? 1 : 0);
 }
 
+// Tells a stalling machine from dear recording. The game's arithmetic is always the same and
+// touches no memory, so only interrupts and the host can slow it.
+void tally_causes(Tally& tally, const StepCost& cost, const Baseline& baseline,
+                  const Added& added) {
+  const auto sample = [&](const std::string& whose) {
+    tally.sample(whose + "early_us", cost.early_us);
+    tally.sample(whose + "late_us", cost.cpu_us - cost.early_us);
+    tally.sample(whose + "arithmetic_excess_us", cost.work_us - baseline.usual.work_us);
+    tally.sample(whose + "preemptions", cost.preemptions);
+    tally.sample(whose + "system_calls", cost.system_calls);
+  };
+  sample("all_steps.");
+  if (added.us > tick_gate::margin_us(false)) sample("dear_steps.");
+}
+
 void explain_if_costly(const RoomPlan& plan, uint64_t step, const StepCost& cost,
                        const Added& added) {
   if (added.us <= tick_gate::kPromiseUs && added.priced_us <= tick_gate::kMostWorkUs &&
@@ -78,6 +93,7 @@ void Control::tally_step(Run& run, const RoomPlan& plan, const StepPlays& plays)
   const bool has_settled = run.now_s() >= kStartS;
   if (has_settled) tally.add("later_steps");
   if (has_settled && plays.room.at("late")) tally.add("later_steps_late");
+  if (plays.twins.empty()) tally_causes(tally, cost, baseline, added);
   explain_if_costly(plan, step, cost, added);
   if (plays.control.is_null()) return;
 
