@@ -815,7 +815,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A true fix is `inconclusive` if its check fails once a lobby's player has come back](early-joiner-rejoins-closed-lobby.md): **open**
 - [A server's C++ library did not link if two of its files used one template](library-with-shared-template.md)
 - [An early copy of a keeper's disk was not fenced](early-copy-of-a-keeper.md)
-- [A recipe that never worked keeps its session listed](untried-recipe-stays-listed.md): **open**
+- [A recipe that never worked keeps its session listed](untried-recipe-stays-listed.md)
 - [A worker that was a container's first process kept zombies](first-process-keeps-zombies.md)
 - [`record --stats FILE` was written to the server's folder](stats-follow-chdir.md)
 - [Every server scanned its whole world after every step](xsave-scans-the-world.md)

@@ -1,3 +1,4 @@
+#include "recorder/store/listing.hpp"
 #include "simulation/fake_worker.hpp"
 #include "uplink/test_rig.hpp"
 
@@ -88,6 +89,21 @@ class YoungRoom : public TestRig {
     EXPECT_EQ(ObjectId(plan.checkpoint().objects(0)), room.checkpoint(Step()).front().id());
     expect_rerun(pieces, {Step(), last}, {recorder});
     return last.number() + 1;
+  }
+
+  // What it would tell gateways after a restart, which this then is.
+  bool lists_steps(const os::Address& address) {
+    recorders.erase(address);
+    std::optional<protocol::SessionEntry> entry;
+    {
+      sim::Process process(universe, machine_of(address));
+      auto& store = process.start<recorder::Store>(process.host(), recorder_options.data,
+                                                   recorder_options.budget_bytes, 0.5, 1h);
+      process.run(store.open());
+      entry = describe(store, room.start().session);
+    }
+    start_recorder(address);
+    return entry && !entry->kept().empty();
   }
 
   std::map<SessionId, FakeRoom> others;
@@ -256,29 +272,47 @@ TEST(FirstBase, IsNeverListedFromAWorkersWrongBytes) {
   EXPECT_GT(rig.steps_to_rerun("r0:1"), 0);
 }
 
-// A known issue: journal/bugs/untried-recipe-stays-listed.md. It fails at its last line.
-TEST(FirstBase, DISABLED_ARecipeThatNeverWorkedIsGivenUpOnceAReaderHasTriedIt) {
-  YoungRoom rig(Recipe::kDiffers);
-  rig.let_other_rooms_end_young();
-  for (FakeWorker* worker : rig.workers) worker->time_for_call = 1h;
-  rig.start_uplink();
-  rig.play(3s);
-  rig.kill_uplink();
-  for (FakeWorker* worker : rig.workers) worker->time_for_call = {};
-  rig.start_recorder("r0:1");
-  rig.universe.run_for(3s);
+// Its room's machine was lost while the first trial was under way.
+struct UntriedRecipe : YoungRoom {
+  explicit UntriedRecipe(Recipe recipe) : YoungRoom(recipe) {
+    let_other_rooms_end_young();
+    for (FakeWorker* worker : workers) worker->time_for_call = 1h;
+    start_uplink();
+    play(3s);
+    kill_uplink();
+    for (FakeWorker* worker : workers) worker->time_for_call = {};
+    start_recorder("r0:1");
+    universe.run_for(3s);
+  }
+};
 
+TEST(FirstBase, ARecipeThatNeverWorkedIsGivenUpOnceAReaderHasTriedIt) {
+  UntriedRecipe rig(Recipe::kDiffers);
   sim::Process reader(rig.universe, "reader", protocol::Role::kEngineer);
   protocol::ListPieces request;
   request.set_session(rig.room.start().session.bytes());
   *request.mutable_steps() = format::to_steps({Step(), Step(4)});
-  const auto why_unread = [&]() -> std::string {
-    const auto listed =
-        reader.run(os::attempt(protocol::call(reader.host(), "r0:1", request, 10s)));
-    return listed ? "" : listed.error().what();
-  };
-  ASSERT_THAT(why_unread(), testing::HasSubstr("did not make the world"));
-  EXPECT_EQ(why_unread(), "");
+  EXPECT_NO_THROW(reader.run(protocol::call(reader.host(), "r0:1", request, 10s)));
+  EXPECT_EQ(rig.steps_to_rerun("r0:1"), 0);
+}
+
+TEST(FirstBase, StepsAreListedOnlyOnceTheirRecipeHasWorked) {
+  for (const Recipe recipe : {Recipe::kRepeats, Recipe::kDiffers}) {
+    UntriedRecipe rig(recipe);
+    EXPECT_FALSE(rig.lists_steps("r0:1"));
+    rig.universe.run_for(20s);
+    EXPECT_EQ(rig.lists_steps("r0:1"), recipe == Recipe::kRepeats);
+  }
+}
+
+TEST(FirstBase, EveryRecorderIsToldThatTheRecipeHasWorked) {
+  YoungRoom rig;
+  rig.let_other_rooms_end_young();
+  rig.play_another();  // So that its build has worked everywhere.
+  rig.start_uplink();
+  rig.play(300ms);
+  EXPECT_TRUE(rig.end());
+  for (const os::Address& recorder : rig.options.recorders) EXPECT_TRUE(rig.lists_steps(recorder));
 }
 
 TEST(FirstBase, IsSentAtTheEndUnlessItsRecipeHasWorked) {

@@ -56,6 +56,7 @@ os::Task<> Stream::run() {
     Batch batch = next_batch();
     ask_for_sync(batch);
     const bool tells_end = batch.request.ended();
+    const bool tells_recipe_works = batch.request.recipe_has_worked();
     const bool is_backlog = batch.request.backlog();
     const os::Time asked_at = sent_at_ = session_.now();
     sent_bytes_ = batch.bytes;
@@ -77,6 +78,7 @@ os::Task<> Stream::run() {
     note_stored(*reply, batch.entries);
     note_synced(*reply, batch.to_sync, asked_at);
     told_end_ = told_end_ || tells_end;
+    told_recipe_works_ = tells_recipe_works;
     // What was added meanwhile does not count, or a busy room's streams would never catch up.
     if (batch.complete && reply->missing().empty()) {
       caught_up_ = true;
@@ -102,6 +104,7 @@ Stream::Batch Stream::next_batch() {
   Batch batch;
   *batch.request.mutable_session() = session_.info;
   batch.request.set_borrow(replacement_);
+  batch.request.set_recipe_has_worked(session_.recipe.has_worked);
   batch.request.set_backlog(session_.ended &&
                             (has_been_full_ || session_.options.is_from_unsent_file));
   if (const std::optional<StepRange> log = history_.unbroken_log())
@@ -236,6 +239,7 @@ bool Stream::lacks(const Entry& entry) const {
 
 bool Stream::is_idle() const {
   return told_end_ == session_.is_known_to_have_ended() &&
+         (!session_.ended || told_recipe_works_ == session_.recipe.has_worked) &&
          std::ranges::none_of(history_.resident() | std::views::values,
                               std::bind_front(&Stream::lacks, this)) &&
          !first_base_.awaits_first_reply() && (!session_.ended || unsynced_.empty());

@@ -97,6 +97,7 @@ class Stream {
   bool caught_up_ = false;
   bool troubled_ = false;
   bool told_end_ = false;
+  bool told_recipe_works_ = false;
   bool has_been_full_ = false;
   bool failing_ = false;
   std::optional<Error> refusal_;

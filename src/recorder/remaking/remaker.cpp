@@ -23,6 +23,8 @@ constexpr size_t kMostWaiting = 256;
 constexpr size_t kMostAwaitedPerLane = 3;
 constexpr size_t kMostProvenBuilds = 256;
 constexpr os::Duration kReadersTurnWait = 10s;
+// A room that has sent nothing for so long will not have its recipe tried.
+constexpr os::Duration kAbandonedAfter = 10s;
 
 // Hashes a key of chunk `index`. Throws kDamaged.
 format::Chunk describe(const format::Object& key, size_t index, uint64_t world_bytes) {
@@ -73,12 +75,22 @@ Remaker::Remaker(os::Host& host, Store& store, const protocol::RecorderInfo& sel
       store_(store),
       worker_(host, self),
       lives_(host.loop),
+      untried_came_(host.loop),
       changed_(host.loop),
-      tasks_(host.loop) {}
+      tasks_(host.loop) {
+  for (const auto& [id, session] : store.history.sessions()) {
+    if (!session.recipe_has_worked() && recipe_of(store, id)) untried_.insert(id);
+  }
+  tasks_.spawn(try_abandoned_recipes());
+}
 
 void Remaker::note_stream(const protocol::Store& request) {
-  if (request.repair()) return;
   const SessionId session(request.session().id());
+  if (std::ranges::count(request.pieces(), format::Piece::RECIPE, &format::Piece::kind) > 0) {
+    untried_.insert(session);
+    untried_came_.notify();
+  }
+  if (request.repair()) return;
   const bool is_new = !request.borrow() && store_.history.find(session) == nullptr;
   if (is_new && format::may_be_only_a_recipe(request.session())) lives_.note_start(session);
   if (request.ended()) lives_.note_end(session);
@@ -207,10 +219,42 @@ os::Task<> Remaker::try_recipe(Job& job) {
   std::erase(proven_builds_, job.session.build());
   if (!reply.failure().empty() || StateHash{reply.hash()} != hash) {
     note_difference(job, reply.failure().empty() ? "it has another hash" : reply.failure());
-    co_return store_.history.drop_recipe(id);
+    co_return note_failed_recipe(id);
   }
+  store_.history.note_that_recipe_works(id);
   proven_builds_.push_back(job.session.build());
   if (proven_builds_.size() > kMostProvenBuilds) proven_builds_.pop_front();
+}
+
+void Remaker::note_failed_recipe(const SessionId& id) {
+  const StoredSession* session = store_.history.find(id);
+  if (session != nullptr && !session->recipe_has_worked()) store_.history.drop_recipe(id);
+}
+
+// One at a time, so that rooms which are merely slow make little work (rule 39).
+os::Task<> Remaker::try_abandoned_recipes() {
+  for (;;) {
+    while (untried_.empty()) co_await untried_came_.wait();
+    co_await os::sleep(host_.loop, kAbandonedAfter / 2);
+    for (const SessionId& id : std::set(untried_)) {
+      const StoredSession* session = store_.history.find(id);
+      if (session == nullptr || session->recipe_has_worked() || !recipe_of(store_, id)) {
+        untried_.erase(id);
+      } else if (worker_.is_there() && session->heard <= host_.loop.now() - kAbandonedAfter &&
+                 rests_on_untried_recipe(store_, id)) {
+        co_await os::attempt(try_abandoned_recipe(session->info()));
+      }
+    }
+  }
+}
+
+os::Task<> Remaker::try_abandoned_recipe(format::SessionInfo session) {
+  if (!format::may_be_only_a_recipe(session))
+    co_return store_.history.drop_recipe(SessionId(session.id()));
+  Job job{std::move(session), MakeChunks::USUAL, host_.loop.now() + kReadersTurnWait};
+  const Turn turn(*this, job);
+  co_await turn.wait();
+  co_await try_recipe(job);
 }
 
 os::Task<> Remaker::make_first_base(SessionId session, StepRange steps) {
@@ -259,9 +303,11 @@ os::Task<> Remaker::make_whole_base(format::SessionInfo session) {
       keys.push_back(std::move(key));
     }
   }
-  // The room has seen this recipe work, so the fault may be this machine's, and may pass.
-  if (job.differs || StateHash{sum} != hash)
+  if (job.differs || StateHash{sum} != hash) {
+    note_failed_recipe(id);
     fail(Cause::kUnavailable, "the game does not make the room's world on this machine");
+  }
+  store_.history.note_that_recipe_works(id);
   format::Packed base = std::move(writer).finish(format::Piece::BASE);
   made_bytes_ += base.piece.bytes();
   std::ranges::move(keys, std::back_inserter(base.objects));

@@ -19,6 +19,10 @@ namespace tickrec::recorder {
 // Rules 8 and 44: nothing that the worker gives is trusted. A key is stored only if its SHA-256 is
 // one that the room has named, or if this recorder has itself hashed the whole world and found the
 // recipe's hash. From then on it is an object like any other, and no hold ever rests on a recipe.
+//
+// A recipe counts as history only once it has worked. One that its room has left untried is tried
+// here, and dropped if it fails. One that has worked is never dropped for a failure, since the
+// fault may be this machine's.
 class Remaker {
  public:
   // `self` must outlive it.
@@ -55,6 +59,9 @@ class Remaker {
   bool is_lacked(const protocol::Remake::Key& key) const;
   os::Task<StateHash> hash_in_recipe(SessionId session);
   os::Task<> try_recipe(Job& job);
+  void note_failed_recipe(const SessionId& id);
+  os::Task<> try_abandoned_recipes();
+  os::Task<> try_abandoned_recipe(format::SessionInfo session);
   os::Task<> make_whole_base(format::SessionInfo session);
   os::Task<> make_base_for_readers(format::SessionInfo session);
 
@@ -66,6 +73,8 @@ class Remaker {
   std::array<std::list<const Turn*>, protocol::MakeChunks::Urgency_ARRAYSIZE> lines_;
   std::deque<Bytes> proven_builds_;  // The latest.
   std::set<SessionId> making_bases_;
+  std::set<SessionId> untried_;  // Every session with an untried recipe, and some others.
+  os::Signal untried_came_;
   uint64_t made_bytes_ = 0;
   os::Signal changed_;
   os::Scope tasks_;

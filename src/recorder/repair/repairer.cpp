@@ -218,6 +218,7 @@ os::Task<> Repairer::copy_history(protocol::CopySession order) {
     const StoredSession* session = store_.history.find(id);
     part.set_age_ms(age_ms(session, *part.pieces().rbegin(), host_.loop.unix_ms()));
     part.set_ended(session != nullptr && session->ended());
+    part.set_recipe_has_worked(session != nullptr && session->recipe_has_worked());
     // What is still missing afterwards was evicted here meanwhile, and needs no copy.
     co_await object_sender_.deliver(order.to().address(), std::move(part));
   }

@@ -19,6 +19,11 @@ void Coverage::add(const Coverage& other) {
   bases_.insert(other.bases_.begin(), other.bases_.end());
 }
 
+void Coverage::remove_checkpoint(Step step) {
+  checkpoints_.erase(step);
+  bases_.erase(step);
+}
+
 StepSet Coverage::restorable() const {
   StepSet ranges;
   if (!build_) return ranges;

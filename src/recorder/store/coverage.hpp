@@ -13,6 +13,7 @@ class Coverage {
  public:
   void add(format::Piece::Kind kind, StepRange steps);
   void add(const Coverage& other);
+  void remove_checkpoint(Step step);
 
   // Each range is an unbroken log with a checkpoint at its start. None without the build.
   StepSet restorable() const;

@@ -45,6 +45,7 @@ std::set<ObjectId> History::store(const protocol::Store& request,
     for (const ObjectId& object : pins[i].missing()) missing.insert(object);
     unfinished_.emplace(key, Unfinished{std::move(pins[i]), loop_.now() + kUnfinishedLife});
   }
+  if (request.recipe_has_worked()) note_that_recipe_works(id);
   if (request.ended()) end(id);
   return missing;
 }
@@ -68,6 +69,15 @@ void History::end(const SessionId& id) {
 void History::remove(const SessionId& id) {
   changes_.session_changed(id);
   sessions_.erase(SessionId(id));
+}
+
+void History::note_that_recipe_works(const SessionId& id) {
+  const auto found = sessions_.find(id);
+  if (found == sessions_.end() || found->second.recipe_has_worked()) return;
+  found->second.note_that_recipe_works();
+  volume_.try_write(found->second.record, Lane::kPieces);
+  changes_.session_changed(id);
+  if (found->second.ended()) changes_.hurry_sessions();
 }
 
 void History::drop_recipe(const SessionId& id) {
@@ -103,9 +113,13 @@ void History::remove_damaged() {
 
 void History::adopt_session(const Place& place, BytesView payload) {
   const SessionEntry entry = SessionEntry::decode(payload);
-  const auto [found, is_new] = sessions_.try_emplace(SessionId(entry.info.id()), entry, objects_);
-  if (entry.ended) found->second.end();
-  if (is_new || entry.ended) found->second.record.settle(place);
+  StoredSession& session =
+      sessions_.try_emplace(SessionId(entry.info.id()), entry, objects_).first->second;
+  if (entry.ended) session.end();
+  if (entry.recipe_has_worked) session.note_that_recipe_works();
+  // Flags are only ever set, so the latest entry has them all.
+  if (entry.ended == session.ended() && entry.recipe_has_worked == session.recipe_has_worked())
+    session.record.settle(place);
 }
 
 void History::adopt_piece(const Place& place, BytesView payload) {

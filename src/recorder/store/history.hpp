@@ -29,6 +29,8 @@ class History {
   // It needs no room, since it is what lets a full disk evict the session.
   void end(const SessionId& id);
   void remove(const SessionId& id);
+  // If a power cut undoes this, the recipe is merely tried again.
+  void note_that_recipe_works(const SessionId& id);
   void drop_recipe(const SessionId& id);
   // Lets go of pieces that never became whole, and of sessions that have fallen silent.
   void expire();

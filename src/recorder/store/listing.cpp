@@ -95,6 +95,12 @@ bool rests_on_recipe(const Store& store, const SessionId& id, StepRange steps) {
                             &Piece::kind) == 0;
 }
 
+bool rests_on_untried_recipe(const Store& store, const SessionId& id) {
+  const StoredSession* session = store.history.find(id);
+  return session != nullptr && !session->recipe_has_worked() &&
+         rests_on_recipe(store, id, {Step(), Step()});
+}
+
 protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os::Time now) {
   protocol::ListHolds::Reply reply;
   reply.set_settled(true);
@@ -142,7 +148,9 @@ std::optional<protocol::SessionEntry> describe(const Store& store, const Session
   entry.set_id(id.bytes());
   info->clear_config();
   *entry.mutable_info() = std::move(*info);
-  const StepSet kept = coverage_of(store, id).restorable();
+  Coverage coverage = coverage_of(store, id);
+  if (rests_on_untried_recipe(store, id)) coverage.remove_checkpoint(Step());
+  const StepSet kept = coverage.restorable();
   for (const StepRange steps : kept.ranges()) *entry.add_kept() = format::to_steps(steps);
   if (const StoredSession* session = store.history.find(id)) {
     entry.set_live(session->live);

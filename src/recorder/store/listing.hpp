@@ -13,6 +13,8 @@ protocol::ListPieces::Reply list_pieces(const Store& store, const SessionId& id,
 std::optional<format::Piece> recipe_of(const Store& store, const SessionId& id);
 // Whether `steps` would start from a first base of which there is only the recipe.
 bool rests_on_recipe(const Store& store, const SessionId& id, StepRange steps);
+// Such first steps are not described as kept.
+bool rests_on_untried_recipe(const Store& store, const SessionId& id);
 // The copies should have been through Store::verify.
 protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os::Time now);
 protocol::ListHolds::Reply compressed(const protocol::ListHolds::Reply& reply);

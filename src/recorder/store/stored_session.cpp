@@ -8,6 +8,9 @@ namespace {
 using format::Piece;
 
 constexpr uint32_t kUsualStepsPerSecond = 30;
+// The flags of a session's entry.
+constexpr uint8_t kEnded = 1;
+constexpr uint8_t kRecipeHasWorked = 2;
 
 ShelfKey key_of(const Piece& piece, ObjectNumber root) {
   const StepRange steps = format::to_range(piece.steps());
@@ -41,10 +44,15 @@ Bytes PieceEntry::encode() const {
 
 SessionEntry SessionEntry::decode(BytesView payload) {
   ByteReader in(payload);
-  return {in.fixed<uint8_t>() != 0, format::parse<format::SessionInfo>(in.rest(), "a session")};
+  const auto flags = in.fixed<uint8_t>();
+  return {(flags & kEnded) != 0, format::parse<format::SessionInfo>(in.rest(), "a session"),
+          (flags & kRecipeHasWorked) != 0};
 }
 
-Bytes SessionEntry::encode() const { return static_cast<char>(ended) + info.SerializeAsString(); }
+Bytes SessionEntry::encode() const {
+  const int flags = (ended ? kEnded : 0) | (recipe_has_worked ? kRecipeHasWorked : 0);
+  return static_cast<char>(flags) + info.SerializeAsString();
+}
 
 StoredPiece::StoredPiece(const StoredSession& session, const PieceEntry& entry, Pins pins)
     : kind(entry.piece.kind()),
@@ -73,7 +81,8 @@ StoredSession::StoredSession(const SessionEntry& entry, const ObjectTable& objec
       objects_(objects),
       steps_per_second_(entry.info.steps_per_second() > 0 ? entry.info.steps_per_second()
                                                           : kUsualStepsPerSecond),
-      ended_(entry.ended) {}
+      ended_(entry.ended),
+      recipe_has_worked_(entry.recipe_has_worked) {}
 
 StoredPiece* StoredSession::add(const PieceEntry& entry, Pins pins) {
   const Kind kind = entry.piece.kind();
@@ -164,7 +173,12 @@ bool StoredSession::remove_damaged() {
 
 void StoredSession::end() {
   ended_ = true;
-  record.payload = SessionEntry{true, info()}.encode();
+  record.payload = SessionEntry{ended_, info(), recipe_has_worked_}.encode();
+}
+
+void StoredSession::note_that_recipe_works() {
+  recipe_has_worked_ = true;
+  record.payload = SessionEntry{ended_, info(), recipe_has_worked_}.encode();
 }
 
 std::vector<Piece> StoredSession::touching(Kind kind, StepRange steps) const {

@@ -37,6 +37,7 @@ struct PieceEntry {
 struct SessionEntry {
   bool ended = false;
   format::SessionInfo info;
+  bool recipe_has_worked = false;
 
   static SessionEntry decode(BytesView payload);
   Bytes encode() const;
@@ -102,6 +103,7 @@ class StoredSession {
   // False if no piece had lost an object.
   bool remove_damaged();
   void end();
+  void note_that_recipe_works();
 
   const Shelf& shelf(Kind kind) const { return shelves_[kind]; }
   // The same, but for the start.
@@ -126,6 +128,8 @@ class StoredSession {
   format::SessionInfo info() const { return SessionEntry::decode(record.payload).info; }
   uint32_t steps_per_second() const { return steps_per_second_; }
   bool ended() const { return ended_; }
+  // Here, or as its room or a repair has said. Until then a recipe is only a guess.
+  bool recipe_has_worked() const { return recipe_has_worked_; }
   bool empty() const;
   uint64_t bytes() const { return bytes_; }
 
@@ -147,6 +151,7 @@ class StoredSession {
   StepSet ever_damaged_;
   uint32_t steps_per_second_;
   bool ended_;
+  bool recipe_has_worked_;
   uint64_t bytes_ = 0;
   Step start_base_;
   Step start_end_;

@@ -25,7 +25,6 @@ from harness import BIN, run
     ("recorder_test", "Bin.DISABLED_NewMarksFillTheShareThoughItHasOnlyLastCopies*"),
     ("ledger_test", "ForgottenPurge.DISABLED_DoesNotComeBackFromAnOldDisk"),
     ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
-    ("uplink_test", "FirstBase.DISABLED_ARecipeThatNeverWorked*"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
 ])
 def test_in_cpp(program, test):
