@@ -9,8 +9,9 @@
 namespace tickrec::load {
 
 // What a machine's cores can be doing. Together these are all of their time.
-constexpr std::array kCoreUses{"games", "driver", "uplinks",    "recorder", "gateway", "worker",
-                               "plays", "others", "interrupts", "stolen",   "disk",    "idle"};
+inline constexpr std::array kCoreUses{"games",      "driver", "uplinks", "recorder",
+                                      "gateway",    "worker", "plays",   "others",
+                                      "interrupts", "stolen", "disk",    "idle"};
 
 // Reads from the kernel where this machine's time goes. The machine is the cores that this process
 // may use, so several can be made of one computer.
