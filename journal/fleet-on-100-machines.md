@@ -88,3 +88,18 @@ Uplinks still logged 89 failures of recorders, where nine machines had faults. O
 ## The hard cases at 93425447
 
 **The question.** `limits.toml` has never run on the rebuilt fleet. Which phase do its presses wait in, when 30 s windows and heavy rooms share one-core machines? One computer has too few cores for its 400 rooms.
+
+One run. G was 2.0 s in light rooms and 4.2 s in heavy ones. Every gate held but Tick, whose p99.9 was 1.56 ms in heavy rooms against 1.5.
+
+| F8-to-rerun, s | Presses | Median | Last | Last saved | 0.3.0's median |
+|---|--:|--:|--:|--:|--:|
+| The first 10 s | 11 | 4.4 | 8.1 | 6.9 | 11.7 |
+| Quiet, from 10 to 70 s | 66 | 3.0 | 13.4 | 3.3 | 6.5 |
+| Ten times the presses | 208 | 5.7 | 26.0 | 5.0 | 17.8 |
+| 150 presses in a second | 150 | 15.3 | 27.7 | 7.5 | 50 |
+| A new build in every room | 7 | 5.0 | 6.7 | 6.3 | 40 |
+| A third of the recorders down | 17 | 5.8 | 11.7 | 1.0 | 14.2 |
+
+The slowest tenth waited in play (42 of 64) and in dispatch (22). A play beside four rooms gets about a third of a core, yet no window had more than four pieces, and heavy rooms' had one at the median.
+Quiet machines with rooms were 36% idle, and played for 3%. 562 pieces were started again in 700 re-runs. So the next step is more pieces while the fleet is quiet, and cheaper split points.
+In the first 10 s, uplinks took 25% of each core and 4% was idle.
