@@ -35,11 +35,8 @@ constexpr os::Duration kTimeToSend = 1ms;
 
 double seconds(os::Duration time) { return std::chrono::duration<double>(time).count(); }
 
-std::vector<double> speeds_of(const std::vector<WorkerLoad>& free_cores) {
-  std::vector<double> speeds;
-  speeds.reserve(free_cores.size());
-  for (const WorkerLoad& worker : free_cores) speeds.push_back(share_of_a_new_job(worker));
-  return speeds;
+Core core_of(const WorkerLoad& worker) {
+  return {std::min(cores_of(worker), 1.0), kPartOfWaitExpected * seconds(wait_for_a_core(worker))};
 }
 
 }  // namespace
@@ -254,6 +251,11 @@ std::set<os::Address> Dealer::workers_where(const std::function<bool(const Hand&
 
 // ---- Dealing ----
 
+// A view mostly waits for its holders, and a batch has nobody to be quick for.
+bool Dealer::waits_for_cores() const {
+  return query_.urgency() == Query::PERSON && (job_.play || !query_.play().empty());
+}
+
 std::optional<Dealer::Table> Dealer::cover_all() {
   for (;;) {
     Table now = table();
@@ -305,24 +307,33 @@ bool Dealer::cover(const Table& table, size_t uncovered) {
   const bool stays = part_for(best) < 1 || !best.plays_segments() || !is_cheap_to_send(query_);
   // Others may have chosen the same free core since.
   const bool is_an_offer = !stays && workers.size() > 1 && has_a_free_core(best);
-  Seat& seat = start(best, first, end, is_an_offer);
+  Seat& seat = start(best, first, end, is_an_offer ? Dealing::kIfFree : Dealing::kInLine);
   seat.is_needed = true;
   seat.stays = stays;
   return true;
 }
 
-std::vector<WorkerLoad> Dealer::free_cores(std::vector<WorkerLoad> workers, size_t most) const {
+double Dealer::finish_of_a_segment(Core core) const {
+  const size_t middle = course_.size() / 2;
+  return core.wait + seconds(work_of(middle, middle + 1)) / core.speed;
+}
+
+std::vector<WorkerLoad> Dealer::best_cores(std::vector<WorkerLoad> workers, size_t most) const {
   const std::set<os::Address> lost = workers_where(&Hand::is_lost);
+  const std::set<os::Address> own = workers_where(&Hand::is_wanted);
   std::vector<WorkerLoad> cores;
   for (WorkerLoad& worker : workers) {
     if (!worker.plays_segments() || lost.contains(worker.address())) continue;
+    if (waits_for_cores() && !has_a_free_core(worker) && !has_a_line(worker) &&
+        !own.contains(worker.address()))
+      cores.push_back(worker);
     for (size_t count = 0; count < most && has_a_free_core(worker); ++count) {
       cores.push_back(worker);
       add_job(worker, {});
     }
   }
-  std::ranges::stable_sort(cores, std::greater(), [](const WorkerLoad& worker) {
-    return std::pair(share_of_a_new_job(worker), -static_cast<int64_t>(worker.jobs_ahead()));
+  std::ranges::stable_sort(cores, {}, [this](const WorkerLoad& worker) {
+    return std::pair(finish_of_a_segment(core_of(worker)), worker.jobs_ahead());
   });
   if (cores.size() > most) cores.resize(most);
   return cores;
@@ -336,13 +347,13 @@ void Dealer::improve(Table& now) {
   const size_t moving = std::ranges::count_if(
       now.seats, [](const Seat* seat) { return !seat->hand->stands_still(); });
   const size_t room = may_add ? most_plays - std::min(most_plays, moving) : 0;
-  std::vector<WorkerLoad> cores = free_cores(scout_.known(), room);
-  now.free_cores = speeds_of(cores);
+  std::vector<WorkerLoad> cores = best_cores(scout_.known(), room);
+  std::ranges::transform(cores, std::back_inserter(now.cores), core_of);
   const Plan plan = plan_for(now);
   for (size_t place = 0; place < plan.new_plays.size(); ++place) {
     const Plan::NewPlay& play = plan.new_plays[place];
     if (play.is_a_hedge && !host_.budget.take_hedge()) continue;
-    start(cores[place], play.first, play.end, true).is_a_hedge = play.is_a_hedge;
+    start(cores[place], play.first, play.end, Dealing::kIfSpare).is_a_hedge = play.is_a_hedge;
   }
   steer(now, plan);
 
@@ -360,11 +371,20 @@ void Dealer::look_for_cores(Table& now, double finish, size_t room) {
   }
   for (WorkerLoad hoped : prospects) {
     hoped.set_jobs_ahead(0);
-    now.free_cores.push_back(share_of_a_new_job(hoped));
+    now.cores.push_back(core_of(hoped));
   }
-  std::ranges::sort(now.free_cores, std::greater());
-  now.free_cores.resize(std::min(now.free_cores.size(), room));
+  std::ranges::sort(now.cores, {}, std::bind_front(&Dealer::finish_of_a_segment, this));
+  now.cores.resize(std::min(now.cores.size(), room));
   if (plan_for(now).finish < finish * kWorthALook) scout_.look_at(std::move(prospects));
+}
+
+// Its wait costs nothing, and may end sooner than its worker thinks.
+bool Dealer::may_yet_help(const Table& table, const Hand& hand) const {
+  const auto is_at_it = [&](const Seat* other) {
+    return other->hand->state() != Progress::WAITING && other->hand->next() == hand.first();
+  };
+  return waits_for_cores() && hand.state() == Progress::WAITING &&
+         !course_.is_finished(hand.first()) && std::ranges::none_of(table.seats, is_at_it);
 }
 
 void Dealer::steer(const Table& table, const Plan& plan) {
@@ -376,7 +396,7 @@ void Dealer::steer(const Table& table, const Plan& plan) {
       const Hand& other = *table.seats[plan.players[place]]->hand;
       if (other.state() == Progress::PLAYING) return true;
       // One from the first segment needs nothing that this one has.
-      return other.has_reported() &&
+      return other.has_reported() && other.state() != Progress::WAITING &&
              (hand.state() == Progress::WAITING || (hand.is_starved() && other.first() == 0));
     };
     size_t end = hand.next();
@@ -390,6 +410,7 @@ void Dealer::steer(const Table& table, const Plan& plan) {
       if (has_taken_over(place)) break;
       end = place + 1;
     }
+    if (end == hand.next() && may_yet_help(table, hand)) continue;
     if (end == hand.next()) end = hand.first();
     if (end != hand.end()) {
       log::debug("play steered", "worker", hand.worker().address(), "next", hand.next(), "end", end,
@@ -399,7 +420,8 @@ void Dealer::steer(const Table& table, const Plan& plan) {
   }
 }
 
-Dealer::Seat& Dealer::start(const WorkerLoad& worker, size_t first, size_t end, bool is_an_offer) {
+Dealer::Seat& Dealer::start(const WorkerLoad& worker, size_t first, size_t end, Dealing dealing) {
+  const bool is_an_offer = dealing != Dealing::kInLine;
   const size_t meant_end = first == 0 ? course_.size() : end;
   size_t limit = meant_end;
   while (limit < course_.size() && course_[limit].time_to_prepare == 0s) ++limit;
@@ -409,6 +431,8 @@ Dealer::Seat& Dealer::start(const WorkerLoad& worker, size_t first, size_t end, 
                     .limit = limit,
                     .work = work_of(first, end),
                     .is_an_offer = is_an_offer,
+                    .waits_for_a_core =
+                        dealing != Dealing::kIfFree && waits_for_cores() && worker.plays_segments(),
                     .age = host_.loop.now() - began_,
                     .play = job_.play ? job_.play(first, meant_end) : ""};
   log::debug("play dealt", "worker", worker.address(), "first", first, "end", end, "is_an_offer",

@@ -9,8 +9,9 @@ namespace tickrec::schedule {
 
 // One Scheduler::deal(). At each piece of news it plans anew, and keeps rules 42 and 43:
 // - A segment that no play can reach is dealt to the best worker, and waits in its line if need be.
-// - Any other play is an offer, which only a free core takes. So a full fleet splits nothing.
-// - A play is cut only for another that has its world, or for any if it has yet to begin.
+// - Any other play is an offer, which takes only a core that no such play wants. So a full fleet
+//   splits nothing. A person's offer may wait for that, so that a core which comes free has work.
+// - A play is cut only for another that has its world, or that has begun if it has not.
 // - A finished segment is played again only on the way to one at which no play can start.
 class Dealer {
  public:
@@ -21,6 +22,11 @@ class Dealer {
   os::Task<Dealt> run();
 
  private:
+  enum class Dealing : uint8_t {
+    kInLine,
+    kIfFree,   // Or else its worker declines.
+    kIfSpare,  // The same, but a person's play may wait for a core that nobody needs.
+  };
   struct Seat {
     std::unique_ptr<Hand> hand;
     std::shared_ptr<void> counted;  // Against its worker, until its ending has been read.
@@ -50,9 +56,12 @@ class Dealer {
   bool cover(const Table& table, size_t uncovered);
   void improve(Table& now);
   void look_for_cores(Table& now, double finish, size_t room);
-  std::vector<WorkerLoad> free_cores(std::vector<WorkerLoad> workers, size_t most) const;
+  bool waits_for_cores() const;
+  double finish_of_a_segment(Core core) const;
+  std::vector<WorkerLoad> best_cores(std::vector<WorkerLoad> workers, size_t most) const;
+  bool may_yet_help(const Table& table, const Hand& hand) const;
   void steer(const Table& table, const Plan& plan);
-  Seat& start(const WorkerLoad& worker, size_t first, size_t end, bool is_an_offer);
+  Seat& start(const WorkerLoad& worker, size_t first, size_t end, Dealing dealing);
   os::Task<> await_later_starts();
   os::Task<> withdraw_all();
 

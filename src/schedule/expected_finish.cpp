@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 
 // What a worker's priority gets it on a machine that has no time to spare.
 constexpr double kLeastCores = 0.05;
+// For each core, with the one that runs. An offer behind so many would come too late.
+constexpr unsigned kJobsInALine = 4;
 // Workers whose usual jobs would end this close together count as equally quick.
 constexpr os::Duration kAlike = kUsualWork / 4;
 
@@ -22,8 +24,23 @@ double cores_of(const WorkerLoad& worker) {
                                             : kLeastCores;
 }
 
+unsigned whole_cores(double cores) { return std::max(std::lround(cores), 1L); }
+
 bool has_a_free_core(const WorkerLoad& worker) {
-  return worker.jobs_ahead() < std::max(std::round(cores_of(worker)), 1.0);
+  return worker.jobs_ahead() < whole_cores(cores_of(worker));
+}
+
+bool has_a_line(const WorkerLoad& worker) {
+  return worker.jobs_ahead() >= kJobsInALine * whole_cores(cores_of(worker));
+}
+
+os::Duration wait_for_a_core(const WorkerLoad& worker) {
+  if (has_a_free_core(worker)) return {};
+  const std::chrono::milliseconds ahead(std::min<uint64_t>(worker.work_ahead_ms(), UINT32_MAX));
+  // The first of its cores to come free does so before all that work is done.
+  const unsigned cores = whole_cores(cores_of(worker));
+  const double part = (worker.jobs_ahead() - cores + 1.0) / worker.jobs_ahead();
+  return std::chrono::duration_cast<os::Duration>(ahead * part / cores_of(worker));
 }
 
 double share_of_a_new_job(const WorkerLoad& worker) {

@@ -15,6 +15,11 @@ constexpr os::Duration kUsualWork = std::chrono::seconds(2);
 
 // What other programs leave it, of the cores that its slots can use.
 double cores_of(const WorkerLoad& worker);
+unsigned whole_cores(double cores);  // At least one.
+// Until a new job would have a core to itself.
+os::Duration wait_for_a_core(const WorkerLoad& worker);
+// Whether so many jobs wait for a core that it declines all offers.
+bool has_a_line(const WorkerLoad& worker);
 // Whether one more job would start at once, and take no core from another that is as urgent.
 bool has_a_free_core(const WorkerLoad& worker);
 // Of one core, if it started at once.

@@ -55,10 +55,13 @@ Hand::Hand(os::Host& host, const Query& query, Terms terms, os::Time deadline, o
       sent_(host.loop.now()),
       heard_(sent_),
       reported_(sent_),
-      speed_(share_of_a_new_job(terms_.worker)),
+      speed_(terms_.waits_for_a_core ? std::min(cores_of(terms_.worker), 1.0)
+                                     : share_of_a_new_job(terms_.worker)),
       following_(host.loop),
       asking_(host.loop) {
-  progress_.set_state(Progress::OPENING);
+  const bool waits = terms_.waits_for_a_core && !has_a_free_core(terms_.worker);
+  progress_.set_state(waits ? Progress::WAITING : Progress::OPENING);
+  if (waits) progress_.set_starts_in_ms(in_ms(wait_for_a_core(terms_.worker)));
   asking_.spawn(ask(query, deadline));
   following_.spawn(keep_following());
 }
@@ -70,6 +73,7 @@ os::Task<> Hand::ask(const Query& query, os::Time deadline) {
   own.set_segments(end() - first());
   own.set_work_ms(in_ms(terms_.work));
   own.set_is_an_offer(terms_.is_an_offer);
+  own.set_waits_for_a_core(terms_.waits_for_a_core);
   own.set_age_ms(in_ms(terms_.age));
   own.set_play(std::exchange(terms_.play, {}));
   Bytes request = encode_request(query, time_left);
@@ -188,7 +192,8 @@ Runner Hand::as_runner(double opening, const Leg& next, uint64_t steps_before, d
   if (state() == Progress::WAITING) {
     runner.has_begun = false;
     runner.opening = opening;
-    runner.lead += progress_.starts_in_ms() / 1000.0 + runner.opening / speed_;
+    runner.lead +=
+        kPartOfWaitExpected * progress_.starts_in_ms() / 1000.0 + runner.opening / speed_;
   } else if (state() == Progress::OPENING) {
     runner.opening = std::max(opening - cpu() - since * speed_, 0.0);
     // Whatever else has held it up may do so again, but may hold up another too.
@@ -212,6 +217,7 @@ Runner Hand::as_runner(double opening, const Leg& next, uint64_t steps_before, d
 Played Hand::record() const {
   using std::chrono::milliseconds;
   Played played{.worker = worker(),
+                .first = first(),
                 .unfinished = next() != end() || finished_ == 0 ? next() : SIZE_MAX,
                 .sent = sent_,
                 .ended = ending_ || !is_wanted() ? heard_ : host_.loop.now(),

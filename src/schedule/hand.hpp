@@ -8,6 +8,9 @@
 
 namespace tickrec::schedule {
 
+// A worker counts the plays that are ahead at their full length, but most are then cut.
+constexpr double kPartOfWaitExpected = 0.7;
+
 // One play, as its caller sees it: the calls to its worker, and how soon it should get on.
 class Hand {
  public:
@@ -18,6 +21,7 @@ class Hand {
     size_t limit = 0;  // It cannot go on into this one.
     os::Duration work{};
     bool is_an_offer = false;
+    bool waits_for_a_core = false;
     os::Duration age{};  // Of the job.
     Bytes play;          // In place of the query's, unless it is empty.
   };
@@ -31,7 +35,7 @@ class Hand {
   size_t next() const { return terms_.first + finished_; }
   size_t end() const { return terms_.end; }
   size_t limit() const { return terms_.limit; }
-  // Until it says otherwise, it is taken to be opening.
+  // Until it says otherwise, it is taken to be opening, or waiting if its worker was busy.
   protocol::Progress::State state() const { return progress_.state(); }
   bool has_reported() const { return has_reported_; }
   // Whether it has segments left, and has not answered.

@@ -88,7 +88,7 @@ class Planner {
   }
 
   bool add_play(Plan& plan, std::vector<Runner>& runners, size_t leg) const {
-    if (plan.new_plays.size() == situation_.free_cores.size()) return false;
+    if (plan.new_plays.size() == situation_.cores.size()) return false;
     const size_t first = situation_.start_for(leg);
     const bool is_a_hedge = std::ranges::any_of(situation_.runners, [&](const Runner& other) {
       return other.has_begun && first <= other.next && other.next <= leg;
@@ -96,12 +96,12 @@ class Planner {
     if (is_a_hedge && !situation_.legs[first].may_hedge) return false;
     // The last new play would only be cut short by one from the same start.
     if (!plan.new_plays.empty() && plan.new_plays.back().first == first) return false;
-    const double speed = situation_.free_cores[plan.new_plays.size()];
+    const auto [speed, wait] = situation_.cores[plan.new_plays.size()];
     const double opening = situation_.legs[first].opening;
     plan.new_plays.push_back({.first = first, .is_a_hedge = is_a_hedge});
     runners.push_back({.next = first,
                        .limit = situation_.legs.size(),
-                       .lead = opening / speed,
+                       .lead = wait + opening / speed,
                        .opening = opening,
                        .speed = speed});
     return true;
@@ -145,7 +145,7 @@ Plan plan_for(const Situation& situation) {
   const double usual_cpu = best.cpu;
   double least_cost = best.finish - std::max(kLeastGain, best.finish * kLeastPartGained);
   double deadline = best.finish;
-  for (int tried = 0; tried < kMostDeadlines && !situation.free_cores.empty(); ++tried) {
+  for (int tried = 0; tried < kMostDeadlines && !situation.cores.empty(); ++tried) {
     std::optional<Plan> plan = planner.within(deadline * kTightening);
     if (!plan) break;
     deadline = plan->finish;

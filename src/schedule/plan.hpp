@@ -29,11 +29,17 @@ struct Runner {
   bool has_begun = true;  // If not, giving its legs to another repeats nothing.
 };
 
+// Where a new play could go.
+struct Core {
+  double speed = 1;
+  double wait = 0;  // Until it is free.
+};
+
 struct Situation {
   std::vector<Leg> legs;
   std::vector<Runner> runners;
-  std::vector<double> free_cores;  // The speed of a new play on each, the quickest first.
-  double cpu_left = 0;             // No play is added if all would then need more.
+  std::vector<Core> cores;  // The best first.
+  double cpu_left = 0;      // No play is added if all would then need more.
 
   // The latest leg, up to this one, at which a play can start.
   size_t start_for(size_t leg) const;
@@ -52,7 +58,7 @@ struct Plan {
   };
   // For each unfinished leg: a runner's place, or their number plus a new play's.
   std::vector<size_t> players;
-  std::vector<NewPlay> new_plays;  // One for each of the first free cores.
+  std::vector<NewPlay> new_plays;  // One for each of the first cores.
   double finish = 0;
   double cpu = 0;
 };

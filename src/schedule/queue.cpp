@@ -4,6 +4,12 @@
 #include <map>
 
 namespace tickrec::schedule {
+namespace {
+
+// A job shares a core with one that has so many times its own work left.
+constexpr int kMuchLonger = 3;
+
+}  // namespace
 
 Queue::Place::Place(Queue& queue, Terms terms) : queue_(queue) {
   size_t waiting = 0;
@@ -18,7 +24,8 @@ Queue::Place::Place(Queue& queue, Terms terms) : queue_(queue) {
   }
   if (own >= kMostWaiting || waiting >= kMostWaitingInAll)
     fail(Cause::kUnavailable, "this worker is busy; try again soon");
-  const os::Time since = queue.loop_.now() - terms.age;
+  const os::Time since =
+      queue.loop_.now() - terms.age + (terms.is_an_offer ? kLongJob : os::Duration());
   entry_ = queue.entries_.insert(queue.entries_.end(),
                                  {std::move(terms), since, std::nullopt, token_served});
   queue.arrange();
@@ -76,7 +83,26 @@ bool Queue::is_long(const Entry& entry) const {
   return entry.terms.work > kLongJob || (entry.started && loop_.now() > *entry.started + kLongJob);
 }
 
+os::Duration Queue::work_left(const Entry& entry, double spare_cores) const {
+  const double speed = std::min(1.0, spare_cores / std::max(running(), 1U));
+  const auto done = std::chrono::duration_cast<os::Duration>(
+      (loop_.now() - entry.started.value_or(loop_.now())) * speed);
+  // One that has outrun its estimate by far will probably take a while yet.
+  return std::max(entry.terms.work - done, (done - entry.terms.work) / 2);
+}
+
+bool Queue::has_own_core(const Entry& entry) const {
+  unsigned ahead = 0;
+  for (auto other = entries_.begin(); &*other != &entry; ++other) {
+    if (entry.terms.is_an_offer ||
+        work_left(*other, entry.terms.cores) < kMuchLonger * entry.terms.work)
+      ++ahead;
+  }
+  return ahead < whole_cores(entry.terms.cores);
+}
+
 bool Queue::may_start(const Entry& entry) const {
+  if (entry.terms.cores > 0 && !has_own_core(entry)) return false;
   unsigned ahead = 0;
   unsigned short_ahead = 0;
   unsigned long_running = 0;
@@ -103,13 +129,8 @@ WorkerLoad Queue::load_of(const std::function<bool(const Entry&)>& counts,
   WorkerLoad load;
   load.set_slots(slots_);
   load.set_spare_cores(static_cast<float>(spare_cores));
-  const double speed = std::min(1.0, spare_cores / std::max(running(), 1U));
   for (const Entry& entry : entries_) {
-    if (!counts(entry)) continue;
-    const auto done = std::chrono::duration_cast<os::Duration>(
-        (loop_.now() - entry.started.value_or(loop_.now())) * speed);
-    // One that has outrun its estimate by far will probably take a while yet.
-    add_job(load, std::max(entry.terms.work - done, (done - entry.terms.work) / 2));
+    if (counts(entry)) add_job(load, work_left(entry, spare_cores));
   }
   return load;
 }

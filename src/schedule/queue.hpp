@@ -15,6 +15,8 @@ using Urgency = protocol::Query::Urgency;
 //   slot. Whoever runs the jobs must give the less urgent ones less priority.
 // - Among equally urgent ones, tokens take turns, and each token's oldest job goes first.
 // - A person's short job does not wait for long ones.
+// - A job may ask for a core of its own. If it is an offer, it counts as kLongJob younger, so that
+//   jobs which nobody else would play go first.
 class Queue {
   struct Entry;
 
@@ -29,6 +31,8 @@ class Queue {
     os::Duration work;  // About how much processor time it needs.
     std::string token;
     os::Duration age{};
+    double cores = 0;  // If not 0, it waits until one of so many is its own.
+    bool is_an_offer = false;
   };
 
   // A job's place in the line, and then its slot.
@@ -70,6 +74,8 @@ class Queue {
   };
   void arrange();
   bool is_long(const Entry& entry) const;
+  os::Duration work_left(const Entry& entry, double spare_cores) const;
+  bool has_own_core(const Entry& entry) const;
   bool may_start(const Entry& entry) const;
   WorkerLoad load_of(const std::function<bool(const Entry&)>& counts, double spare_cores) const;
 

@@ -60,6 +60,31 @@ os::Task<> hold(QueueTest& test, std::string name, Queue::Terms terms) {
   co_await test.job(name);
 }
 
+TEST_F(QueueTest, AnOfferWaitsBehindYoungerJobsButNotForEver) {
+  const Queue::Terms needed{.urgency = Query::PERSON, .work = 10s, .cores = 1};
+  Queue::Terms offer = needed;
+  offer.is_an_offer = true;
+  tasks.spawn(hold(*this, "running", needed));
+  tasks.spawn(hold(*this, "offer", offer));
+  universe.run_for(1s);
+  tasks.spawn(hold(*this, "soon after", needed));
+  universe.run_for(Queue::kLongJob);
+  tasks.spawn(hold(*this, "long after", needed));
+  universe.run_for(1min);
+  EXPECT_THAT(started, ElementsAre("running", "soon after", "offer", "long after"));
+}
+
+TEST_F(QueueTest, AJobThatWantsACoreOfItsOwnSharesOnlyWithAMuchLongerOne) {
+  Queue two_slots{process.host().loop, 2};
+  const auto terms = [](os::Duration work) {
+    return Queue::Terms{.urgency = Query::PERSON, .work = work, .cores = 0.5};
+  };
+  const Queue::Place first(two_slots, terms(4s));
+  EXPECT_TRUE(Queue::Place(two_slots, terms(2s)).must_wait());
+  EXPECT_FALSE(Queue::Place(two_slots, terms(1s)).must_wait());
+  EXPECT_FALSE(Queue::Place(two_slots, {Query::PERSON, 2s}).must_wait());
+}
+
 TEST_F(QueueTest, TokensTakeTurnsAndEachOnesOldestGoesFirst) {
   for (const char* name : {"ci 1", "ci 2", "ci 3"})
     tasks.spawn(hold(*this, name, {Query::BATCH, 10s, "ci"}));

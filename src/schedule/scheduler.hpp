@@ -67,6 +67,7 @@ struct Job {
 // A play that some worker took on.
 struct Played {
   WorkerLoad worker;
+  size_t first = 0;
   size_t unfinished = SIZE_MAX;  // The segment that it was meant to finish next, if any.
   os::Time sent;
   // As far as the worker has said.

@@ -73,7 +73,8 @@ os::Task<Station::Reply> Station::answer(protocol::Caller caller, Query query) {
   if (query.is_an_offer() && !jobs_.contains(digest)) {
     Reply refusal;
     *refusal.mutable_too_busy() = load_for(query.urgency(), digest);
-    if (!has_a_free_core(refusal.too_busy())) co_return refusal;
+    const WorkerLoad& load = refusal.too_busy();
+    if (query.waits_for_a_core() ? has_a_line(load) : !has_a_free_core(load)) co_return refusal;
   }
   std::erase_if(askers_, [](const auto& entry) { return entry.second.expired(); });
   if (asker->pings) askers_[query.id()] = asker;
@@ -97,6 +98,10 @@ std::shared_ptr<Station::Job> Station::start(const protocol::Caller& caller, Que
                                              Bytes digest) {
   Queue::Terms terms{query.urgency(), work_of(query), caller.token_id,
                      std::chrono::milliseconds(query.age_ms())};
+  if (query.waits_for_a_core()) {
+    terms.cores = cores_of(owner_.load(query.urgency()));
+    terms.is_an_offer = query.is_an_offer();
+  }
   auto job = std::make_shared<Job>(loop_, std::move(query), std::move(digest));
   if (!job->place.emplace(queue_, std::move(terms)).must_wait()) job->play.note_start();
   if (!job->digest.empty()) jobs_[job->digest] = job;
@@ -161,11 +166,13 @@ protocol::Progress Station::progress_of(const Asker& asker) const {
   if (!job.place) return progress;
   const WorkerLoad rivals = job.place->rivals(owner_.load(job.query.urgency()).spare_cores());
   const double cores = cores_of(rivals);
-  const unsigned sharing = std::min(rivals.jobs_ahead() + 1, rivals.slots());
+  const bool awaits_core =
+      progress.state() == protocol::Progress::WAITING && job.query.waits_for_a_core();
+  const unsigned sharing =
+      std::min(rivals.jobs_ahead() + 1, awaits_core ? whole_cores(cores) : rivals.slots());
   progress.set_cores(static_cast<float>(std::min(cores / sharing, 1.0)));
   if (progress.state() == protocol::Progress::WAITING)
-    progress.set_starts_in_ms(
-        static_cast<uint32_t>(std::min(static_cast<double>(rivals.work_ahead_ms()) / cores, 1e9)));
+    progress.set_starts_in_ms(std::min<int64_t>(wait_for_a_core(rivals) / 1ms, INT32_MAX));
   return progress;
 }
 

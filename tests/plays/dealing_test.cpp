@@ -309,10 +309,28 @@ TEST_F(Dealing, AFullFleetSplitsNothing) {
   start_several(3);
   std::list<schedule::Queue::Place> others;
   for (const auto& [name, worker] : workers)
-    others.emplace_back(worker->queue, schedule::Queue::Terms{protocol::Query::PERSON, 1s});
+    others.emplace_back(worker->queue, schedule::Queue::Terms{protocol::Query::PERSON, 1min});
   begin();
   universe.run_until([this] { return outcome.has_value(); }, 1min);
-  EXPECT_EQ(outcome.value()->plays.size(), 1);
+  EXPECT_EQ(
+      std::ranges::count(outcome.value()->plays, false, &schedule::Played::was_withdrawn_unbegun),
+      1);
+}
+
+TEST_F(Dealing, CoresThatComeFreeGoOnWithOffersThatHaveWaited) {
+  start_several(3);
+  std::list<schedule::Queue::Place> others;
+  for (const auto& [name, worker] : workers)
+    others.emplace_back(worker->queue, schedule::Queue::Terms{protocol::Query::PERSON, 1s});
+  start("free");
+  begin();
+  universe.run_for(700ms);
+  asker.pause();  // So it cannot find them itself.
+  others.clear();
+  universe.run_for(200ms);
+  EXPECT_GE(starters.size(), 3);
+  asker.resume();
+  EXPECT_LT(finish(), 2300ms);
 }
 
 TEST_F(Dealing, ALongSessionKeepsManyWorkersBusy) {

@@ -43,6 +43,26 @@ int main(int count, char** words) {
   const Window light{.steps_in_a_segment = 225};
   fmt::print("{:<24}{:>7}{:>7}{:>7}{:>9}{:>7}{:>7}{:>7}{:>9}{:>10}\n", "seconds", "median", "90%",
              "99%", "patched", "CPU", "/least", "plays", "packets", "contacts");
+  // As on separate machines, with all that a press costs them.
+  const auto whole = [](Traffic traffic) {
+    traffic.window.step = 2100us;
+    traffic.for_command = 50ms;
+    traffic.for_room = 120ms;
+    traffic.for_holder = 25ms;
+    traffic.for_fetch = 25ms;
+    traffic.more_spare = 0.08;
+    return traffic;
+  };
+  show("whole-ordinary", whole({.length = 30s}));
+  show("whole-burst", whole({.length = 5s, .burst = 500}));
+  show("whole-burst-on-100",
+       whole({.machines = 100, .presses_in_a_second = 1, .length = 5s, .burst = 50}));
+  show("whole-clean", whole({.length = 5s,
+                             .burst = 500,
+                             .with_late_points = 0,
+                             .without_points = 0,
+                             .starved = 0,
+                             .frozen = 0}));
   show("ordinary", {.length = 30s});
   show("ordinary-unharmed", {.length = 30s, .starved = 0, .frozen = 0});
   show("fifth-starved", {.length = 30s, .starved = 0.2});

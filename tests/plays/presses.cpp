@@ -61,12 +61,19 @@ class Fleet {
     return universe_.wires.packets()->machine(name);
   }
 
+  void burden_any(os::Duration time) {
+    if (time > 0s) workers_[random().below(workers_.size())]->player.burden += time;
+  }
+
   void add_machine(unsigned number) {
     const std::string name = fmt::format("m{}", number);
     sim::Process& process = processes_.emplace_back(universe_, name);
     auto& worker = *workers_.emplace_back(&process.start<TimedWorker>(universe_, process, name));
     packets(name).per_packet = kPerPacket;
-    worker.player.spare_cores = number % kMachinesForAnIdleOne == 0 ? 0.95 : between(0.25, 0.55);
+    worker.player.spare_cores =
+        number % kMachinesForAnIdleOne == 0 ? 0.95 : between(0.25, 0.55) + traffic_.more_spare;
+    if (traffic_.for_fetch > 0s)
+      worker.player.on_fetch = [this] { burden_any(traffic_.for_fetch); };
     worker.player.slowness = between(0.75, 1.4);
     if (traffic_.overstates) worker.told_cores = 1;
     listed_.push_back(worker.load(protocol::Query::PERSON));
@@ -94,6 +101,8 @@ class Fleet {
   os::Task<> press(os::Duration time, bool is_in_burst, std::string desk) {
     co_await os::sleep(universe_.scheduler, time);
     packets(desk).per_packet = kPerPacket;
+    burden_any(traffic_.for_room);
+    for (int holder = 0; holder < 3; ++holder) burden_any(traffic_.for_holder);
     Window window = traffic_.window;
     window.name = desk;
     const double took = co_await run_command(window);
@@ -109,6 +118,11 @@ class Fleet {
     least_cpu_ += seconds(window.opening + window.time_to_play());
     sim::Process command(universe_, window.name, protocol::Role::kEngineer);
     const os::Time began = universe_.now();
+    if (traffic_.for_command > 0s) {
+      size_t desk = random().below(workers_.size());
+      if (random().chance(traffic_.commands_on_idle)) desk -= desk % kMachinesForAnIdleOne;
+      workers_[desk]->player.burden += traffic_.for_command;
+    }
     const os::Outcome<> played = co_await os::attempt(play(command.host(), window));
     const double took = played ? seconds(universe_.now() - began) : INFINITY;
     // A real one has handed its last packets to the kernel.

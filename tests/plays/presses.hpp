@@ -18,7 +18,12 @@ struct Traffic {
   double patched = 0.3;     // A play of twice the length, which cannot be split, follows these.
   double starved = 0.02;    // Of the machines. They have a twentieth of a core, and do not know.
   bool overstates = false;  // Every worker claims a whole core.
-  double frozen = 0.01;     // Each at some moment, for good.
+  // What else a press costs the fleet's cores: its command's machine, its room's, each of its
+  // three holders', and one of those for each play.
+  os::Duration for_command{}, for_room{}, for_holder{}, for_fetch{};
+  double commands_on_idle = 0.6;  // The part of them that run on machines with no rooms.
+  double more_spare = 0;          // Of a core, on each machine with rooms.
+  double frozen = 0.01;           // Each at some moment, for good.
 };
 
 struct Figures {

@@ -61,7 +61,7 @@ TimedPlayer::TimedPlayer(sim::Universe& universe, os::Loop& loop, std::string ma
     : universe_(universe), loop_(loop), machine_(std::move(machine)) {}
 
 os::Duration TimedPlayer::network_time() const {
-  os::Duration time{};
+  os::Duration time = burden;
   if (sim::Packets* const packets = universe_.wires.packets()) {
     for (const sim::Packets::Tally& tally : packets->machine(machine_).tallies)
       time += kTimeForAPacket * tally.packets + kTimeForAHandshake * tally.first_contacts;
@@ -109,6 +109,7 @@ os::Task<Query::Reply> TimedPlayer::play(const Query& query, schedule::Play& pla
   play.set_meter([used] { return *used; });
   Query::Reply reply;
   co_await compute(window.opening / 2, query.urgency(), *used);
+  if (on_fetch) on_fetch();
   co_await os::sleep(loop_, window.wait_to_open);
   co_await compute(window.opening / 2, query.urgency(), *used);
   if (meddle && !meddle(first, first, nullptr)) co_return reply;

@@ -41,7 +41,10 @@ class TimedPlayer {
   // Called as a play from `first` finishes `place`, and may alter what it reports. If it returns
   // false, the play ends there. For its opening, `played` is null.
   std::function<bool(size_t first, size_t place, protocol::PlayedSegment* played)> meddle;
-  os::Duration cpu{};  // Of all its plays.
+  std::function<void()> on_fetch;  // For a play's world.
+  os::Duration cpu{};              // Of all its plays.
+  // What programs of higher priority have needed beyond their usual work. Add to it.
+  os::Duration burden{};
 
  private:
   os::Duration network_time() const;
