@@ -52,6 +52,7 @@ std::optional<PlayedPiece> play_piece(Recording& recording, Trial trial, bool fo
                                       const PlayWatcher& watcher, StageTimes& times) {
   struct WouldCatchUp : std::exception {};
   if (follows_another) {
+    trial.follows_another = true;
     if (Step(recording.plan(trial.steps).checkpoint().steps().first()) != trial.steps.first)
       return std::nullopt;
     // That checkpoint may yet prove to be out of reach.

@@ -62,7 +62,9 @@ schedule::Job WindowJob::job() const {
   if (trial_.hash_from_scratch) {
     std::vector<protocol::Wanted> world;
     protocol::want(world, plan.checkpoint());
-    job.segments.back().time_to_prepare = recording_.time_to_fetch(world) + os::Duration(1);
+    // The first play reads all stored bytes, and the last needs all of its world.
+    job.segments.front().time_to_open += recording_.time_to_fetch(world);
+    job.segments.back().time_to_prepare = opening / 2;
   }
   return job;
 }

@@ -102,8 +102,10 @@ class Opener {
         restoring_(restoring),
         patience_(patience_for(recording, plan_)),
         time_to_remake_(time_to_remake(recording, checkpoint_, *plan_.build)) {
-    if (restoring != Restoring::kOnDemand ||
-        (time_to_remake_ && recording.round_trip() > protocol::kFar))
+    const bool is_on_one_core = restoring == Restoring::kOnOneCore;
+    if (restoring != Restoring::kOnDemand && !is_on_one_core) return;
+    if (time_to_remake_ &&
+        (recording.round_trip() > protocol::kFar || (is_on_one_core && !is_split_point_)))
       return;
     std::optional<format::Piece> before = plan_.base;
     if (is_split_point_ && before) before = recording.plan({step_ - 1, steps.last}).checkpoint();
@@ -307,7 +309,7 @@ Bytes fetch_library(Recording& recording, StepRange steps) {
 }
 
 os::Duration time_to_open(Recording& recording, StepRange steps) {
-  return Opener(recording, steps, Restoring::kOnDemand).expected_time();
+  return Opener(recording, steps, Restoring::kOnOneCore).expected_time();
 }
 
 }  // namespace tickrec::rerun

@@ -22,6 +22,9 @@ enum class Restoring : uint8_t {
   kWhole,
   kForSplitting,  // Whole, for the later parts of a window to build on.
   kOnDemand,  // Unless the world is small, much of it has changed lately, or its holders are far.
+  // The same, unless all the world is to be made again and checked anyway. With no second core for
+  // that, the game may as well play in what was made.
+  kOnOneCore,
 };
 
 // Fetches the build, the start of the log and the nearest checkpoint at or before `steps`, all at

@@ -49,6 +49,7 @@ struct Trial {
   bool has_passed_window = false;  // So the patch's set-up has been tried already.
   bool list_hashes = false;
   bool hash_from_scratch = false;
+  bool follows_another = false;  // That play has read the stored bytes, if any had to.
   PlayerOptions player;
   Progress progress;
   std::function<void(const std::string&)> announce;  // Told why a long wait begins, in sentences.
