@@ -13,7 +13,7 @@ namespace {
 
 constexpr int kCouldNotRun = 2;
 constexpr int kRefused = 3;
-constexpr double kSlowRerunMs = 1500;
+constexpr double kSlowRerunMs = 800;
 constexpr auto kRetryFor = 30s;
 constexpr auto kPlayPatience = 600s;
 
@@ -94,7 +94,8 @@ os::Task<Reruns::Result> Reruns::verify(std::string subject, Window window, bool
     tally_pieces(finished, scratch, tally);
     if (parts.value("total", 0.0) > kSlowRerunMs)
       log::warning("slow re-run", "mark", subject, "ms", parts.dump(), "pieces",
-                   finished.json()["pieces"].dump());
+                   finished.json()["pieces"].dump(), "spare_plays",
+                   finished.json()["spare_plays"].dump());
     for (const auto& [part, ms] : parts.items()) tally.sample("rerun_parts_ms." + part, ms);
   }
   co_return Result{.exact = !breach,

@@ -13,7 +13,7 @@ void PlayAccount::note_whole(const schedule::Dealt& dealt, StepRange steps,
   size_t tries = 1;
   for (const Played& other : dealt.plays) {
     if (&other == &play) continue;
-    abandoned_ += other.cpu;
+    note_spare(other);
     if (!other.was_withdrawn_unbegun) ++tries;
   }
   const os::Duration cpu = std::chrono::microseconds(result.cpu_us());
@@ -37,31 +37,40 @@ void PlayAccount::note_segments(const schedule::Dealt& dealt, const std::vector<
                std::exchange(uncounted[player], {}),
                format::parse<TrialResult>(dealt.segments[end - 1].played.evidence(), "a segment"));
   }
-  for (const os::Duration cpu : uncounted) abandoned_ += cpu;
+  for (size_t play = 0; play < dealt.plays.size(); ++play) {
+    if (std::ranges::count(dealt.segments, play, &schedule::Course::Finished::play) == 0)
+      note_spare(dealt.plays[play]);
+  }
+}
+
+void PlayAccount::note_spare(const Played& play) {
+  abandoned_ += play.cpu;
+  Json& spare = spare_plays_.emplace_back(describe(play, play.cpu));
+  spare["first_segment"] = play.first;
+}
+
+Json PlayAccount::describe(const Played& play, os::Duration cpu) const {
+  const auto in_ms = [this](std::optional<os::Time> time) {
+    return time ? Json((*time - began_) / 1ms) : Json();
+  };
+  return {{"worker", play.worker.address()},      {"machine", play.worker.machine()},
+          {"ms", (play.ended - play.sent) / 1ms}, {"cpu_ms", cpu / 1ms},
+          {"sent_ms", in_ms(play.sent)},          {"started_ms", in_ms(play.started)},
+          {"restored_ms", in_ms(play.opened)},    {"ended_ms", in_ms(play.ended)}};
 }
 
 void PlayAccount::note_piece(const Played& play, StepRange steps, size_t tries, os::Duration cpu,
                              const TrialResult& result) {
-  const auto in_ms = [this](std::optional<os::Time> time) {
-    return time ? Json((*time - began_) / 1ms) : Json();
-  };
-  pieces_.emplace(steps.first,
-                  Json{{"first_step", steps.first.number()},
-                       {"last_step", steps.last.number()},
-                       {"worker", play.worker.address()},
-                       {"machine", play.worker.machine()},
-                       {"tries", tries},
-                       {"ms", (play.ended - play.sent) / 1ms},
-                       {"cpu_ms", cpu / 1ms},
-                       {"sent_ms", in_ms(play.sent)},
-                       {"started_ms", in_ms(play.started)},
-                       {"restored_ms", in_ms(play.opened)},
-                       {"ended_ms", in_ms(play.ended)},
-                       {"times_ms", Json::parse(result.stage_times(), nullptr, false)}});
+  Json piece{
+      {"first_step", steps.first.number()}, {"last_step", steps.last.number()}, {"tries", tries}};
+  piece.update(describe(play, cpu));
+  piece["times_ms"] = Json::parse(result.stage_times(), nullptr, false);
+  pieces_.emplace(steps.first, std::move(piece));
 }
 
 void PlayAccount::add_to(Json& report) const {
   if (abandoned_ >= 1ms) report["abandoned_ms"] = abandoned_ / 1ms;
+  if (!spare_plays_.empty()) report["spare_plays"] = spare_plays_;
   for (const auto& [first_step, piece] : pieces_) report["pieces"].push_back(piece);
 }
 

@@ -25,10 +25,13 @@ class PlayAccount {
  private:
   void note_piece(const schedule::Played& play, StepRange steps, size_t tries, os::Duration cpu,
                   const TrialResult& result);
+  void note_spare(const schedule::Played& play);
+  Json describe(const schedule::Played& play, os::Duration cpu) const;
 
   const os::Time began_;
   std::multimap<Step, Json> pieces_;  // By first step.
-  os::Duration abandoned_{};          // The processor time of plays that gave no piece.
+  std::vector<Json> spare_plays_;     // That gave no piece,
+  os::Duration abandoned_{};          // and their processor time.
 };
 
 }  // namespace tickrec::rerun

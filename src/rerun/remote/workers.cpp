@@ -25,6 +25,19 @@ constexpr int kPlayForEachOpening = 4;
 
 bool gives_older_verdicts(const WorkerLoad& worker) { return worker.rules() < kVerdictRules; }
 
+// For a server that has not yet said where it is. None if its host tells no workers apart.
+std::set<std::string> machines_at(const os::Address& server,
+                                  const std::vector<WorkerLoad>& workers) {
+  const auto host_of = [](std::string_view address) {
+    return address.substr(0, address.rfind(':'));
+  };
+  std::set<std::string> machines;
+  for (const WorkerLoad& worker : workers) {
+    if (host_of(worker.address()) == host_of(server)) machines.insert(worker.machine());
+  }
+  return machines.size() == 1 ? machines : std::set<std::string>();
+}
+
 Summary summary_in(const TrialResult& result) {
   if (result.conclusion() > static_cast<uint32_t>(Conclusion::kInconclusive))
     fail(Cause::kUnavailable, "the worker is of a later release");
@@ -69,8 +82,10 @@ os::Task<> Workers::find_and_probe() {
 // The room's machine may be packing this window, and the holders are about to send it.
 void Workers::leave_out_busy_machines(const ClusterRecording& recording) {
   std::set<std::string>& avoided = choice_.avoided_machines = {recording.session().machine()};
-  for (const protocol::RecorderInfo& holder : recording.located().holders())
+  for (const protocol::RecorderInfo& holder : recording.located().holders()) {
     avoided.insert(holder.machine());
+    if (holder.machine().empty()) avoided.merge(machines_at(holder.address(), listed_));
+  }
   const auto is_avoided = [&](const WorkerLoad& worker) {
     return avoided.contains(worker.machine());
   };

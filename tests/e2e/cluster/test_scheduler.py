@@ -18,7 +18,8 @@ OLD_BUILD = os.environ.get("TICKREC_TEST_OLD_BUILD")
 
 def findings(report):
     return {key: value for key, value in report.items()
-            if key not in ("times_ms", "pieces", "abandoned_ms", "ledger_confirmed")}
+            if key not in ("times_ms", "pieces", "spare_plays", "abandoned_ms",
+                           "ledger_confirmed")}
 
 
 def long_mark(cluster, steps=900):
