@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 namespace tickrec::schedule {
 namespace {
@@ -81,14 +82,25 @@ double quick_among(const std::vector<WorkerLoad>& workers) {
 
 std::vector<WorkerLoad> most_promising(std::vector<WorkerLoad> workers, size_t most,
                                        os::Random& random) {
-  std::ranges::shuffle(workers, random);
-  std::ranges::stable_sort(workers, {}, [](const WorkerLoad& worker) {
-    return expected_finish(worker, kUsualWork) / kAlike;
-  });
-  if (workers.size() <= most) return workers;
-  std::shuffle(workers.begin() + static_cast<ptrdiff_t>((most + 1) / 2), workers.end(), random);
-  workers.resize(most);
-  return workers;
+  std::vector<os::Duration> finishes;
+  finishes.reserve(workers.size());
+  for (const WorkerLoad& worker : workers) finishes.push_back(expected_finish(worker, kUsualWork));
+  std::vector<WorkerLoad> chosen;
+  for (const size_t place : most_promising_of(finishes, most, random))
+    chosen.push_back(std::move(workers[place]));
+  return chosen;
+}
+
+std::vector<size_t> most_promising_of(const std::vector<os::Duration>& finishes, size_t most,
+                                      os::Random& random) {
+  std::vector<size_t> places(finishes.size());
+  std::iota(places.begin(), places.end(), 0);
+  std::ranges::shuffle(places, random);
+  std::ranges::stable_sort(places, {}, [&](size_t place) { return finishes[place] / kAlike; });
+  if (places.size() <= most) return places;
+  std::shuffle(places.begin() + static_cast<ptrdiff_t>((most + 1) / 2), places.end(), random);
+  places.resize(most);
+  return places;
 }
 
 }  // namespace tickrec::schedule

@@ -37,5 +37,8 @@ double quick_among(const std::vector<WorkerLoad>& workers);
 // callers with the same old news do not all go to the same few.
 std::vector<WorkerLoad> most_promising(std::vector<WorkerLoad> workers, size_t most,
                                        os::Random& random);
+// The same, by their places in `finishes`, which are those of kUsualWork.
+std::vector<size_t> most_promising_of(const std::vector<os::Duration>& finishes, size_t most,
+                                      os::Random& random);
 
 }  // namespace tickrec::schedule

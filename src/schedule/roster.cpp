@@ -11,14 +11,27 @@ size_t how_many(const protocol::ListWorkers& request) {
 void Roster::hear(const WorkerLoad& worker) {
   if (worker.address().empty()) return;
   const os::Time measured = host_.loop.now() - std::chrono::milliseconds(worker.age_ms());
-  const auto [known, is_new] = workers_.try_emplace(worker.address());
-  if (is_new || known->second.measured <= measured) known->second = {worker, measured};
-  if (workers_.size() <= kMostListed) return;
+  Known news{std::hash<std::string>()(worker.address()), measured,
+             expected_finish(worker, kUsualWork)};
   // Idle workers are few, so old news of one is worth more than fresh news of a busy one.
-  constexpr int kWeightOfSpeed = 4;
-  workers_.erase(std::ranges::min_element(workers_, {}, [&](const auto& any) {
-    return any.second.measured - kWeightOfSpeed * expected_finish(any.second.load, kUsualWork);
-  }));
+  const auto worth = [](const Known& any) {
+    constexpr int kWeightOfSpeed = 4;
+    return any.measured - kWeightOfSpeed * any.finish;
+  };
+  auto place = std::ranges::find_if(workers_, [&](const Known& any) {
+    return any.hash == news.hash && any.load->address() == worker.address();
+  });
+  if (place != workers_.end()) {
+    if (place->measured > measured) return;
+  } else if (workers_.size() < kMostListed) {
+    place = workers_.insert(place, {.load = std::make_unique<WorkerLoad>()});
+  } else {
+    place = std::ranges::min_element(workers_, {}, worth);
+    if (worth(*place) > worth(news)) return;
+  }
+  news.load = std::move(place->load);
+  *news.load = worker;
+  *place = std::move(news);
 }
 
 void Roster::hear(const google::protobuf::RepeatedPtrField<WorkerLoad>& workers) {
@@ -37,14 +50,14 @@ void Roster::name_some(size_t most, google::protobuf::RepeatedPtrField<WorkerLoa
   // News does not age on the wire, so without this it could go round for ever.
   constexpr os::Duration kAgeOfAHop = 250ms;
   const os::Time now = host_.loop.now();
-  std::erase_if(workers_,
-                [&](const auto& any) { return now - any.second.measured > kLongestSilence; });
-  std::vector<WorkerLoad> all;
-  all.reserve(workers_.size());
-  for (const auto& [address, known] : workers_)
-    all.emplace_back(known.load).set_age_ms((now - known.measured + kAgeOfAHop) / 1ms);
-  for (WorkerLoad& worker : most_promising(std::move(all), most, host_.random))
-    named.Add(std::move(worker));
+  std::erase_if(workers_, [&](const Known& any) { return now - any.measured > kLongestSilence; });
+  std::vector<os::Duration> finishes;
+  finishes.reserve(workers_.size());
+  for (const Known& known : workers_) finishes.push_back(known.finish);
+  for (const size_t place : most_promising_of(finishes, most, host_.random)) {
+    WorkerLoad& worker = *named.Add() = *workers_[place].load;
+    worker.set_age_ms((now - workers_[place].measured + kAgeOfAHop) / 1ms);
+  }
 }
 
 os::Task<std::vector<WorkerLoad>> find_workers(os::Host& host, const protocol::Settings& settings,

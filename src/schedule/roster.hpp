@@ -1,6 +1,7 @@
 #pragma once
 
-#include <map>
+#include <memory>
+#include <vector>
 
 #include "protocol/rpc.hpp"
 #include "protocol/settings.hpp"
@@ -32,13 +33,16 @@ class Roster {
   size_t size() const { return workers_.size(); }
 
  private:
+  // All are read for each piece of news, so this is small, and the rest lies elsewhere.
   struct Known {
-    WorkerLoad load;
+    size_t hash;  // Of its address.
     os::Time measured;
+    os::Duration finish;  // Of kUsualWork.
+    std::unique_ptr<WorkerLoad> load;
   };
 
   os::Host& host_;
-  std::map<os::Address, Known> workers_;
+  std::vector<Known> workers_;
 };
 
 // Asks a recorder, and then a gateway if that names none. It throws only kDenied.
