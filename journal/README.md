@@ -25,6 +25,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [The rebuilt fleet on 1,000 machines](fleet-on-1000-machines.md)
 - [Simulating a fleet whose packets are dear](fleet-simulation.md)
 - [Starting a thousand machines together](fleet-start.md)
+- [A flood of marks in a large fleet](flood-of-marks.md)
 
 ## Capture
 

@@ -15,6 +15,10 @@ constexpr os::Duration kRetryPause = 1100ms;
 // About 30 MB. A recorder with more to say than this says the rest at its next repeat.
 constexpr size_t kMostUnderWay = 200'000;
 constexpr size_t kIdsAtOnce = 10'000;
+// The reserve is enough for a press in every room at once, with four rooms to a recorder.
+constexpr int kCallsInReserve = 128;
+constexpr int kCallsPerSecond = 25;
+constexpr os::Duration kTimeToEarnHalf = 1000ms * kCallsInReserve / 2 / kCallsPerSecond;
 
 }  // namespace
 
@@ -25,6 +29,7 @@ Announcer::Announcer(os::Host& host, Store& store, const Roster& roster, Overlay
       roster_(roster),
       overlay_(overlay),
       registry_(registry),
+      calls_(kCallsPerSecond, kCallsInReserve),
       tasks_(host.loop) {
   // The store is in the middle of a change, so it is read a moment later.
   store.changes.on_id_changed = [this](BytesView id) {
@@ -102,8 +107,9 @@ void Announcer::pass_on(News news) {
   ++under_way_;
   Batch& batch = waiting_[*hop];
   batch.due = std::min(batch.due, host_.loop.now() + (news.urgent() ? 0s : kGatherTime));
+  if (news.urgent() && news.id().size() == MarkId::kSize) batch.has_new_mark = true;
   *batch.request.add_news() = std::move(news);
-  flush_by(batch.due);
+  if (!being_called_.contains(*hop)) flush_by(turn_of(batch));
 }
 
 void Announcer::flush_by(os::Time time) {
@@ -112,17 +118,26 @@ void Announcer::flush_by(os::Time time) {
   flush_timer_ = host_.loop.at(time, [this] { flush(); });
 }
 
+os::Time Announcer::turn_of(const Batch& batch) const {
+  return std::max(batch.due, calls_.ready_at() + (batch.has_new_mark ? 0s : kTimeToEarnHalf));
+}
+
 // All that waits for a link goes together, so news of one id is not overtaken by later news.
 void Announcer::flush() {
   announce_changes();
   flush_due_ = os::kNever;
-  for (auto batch = waiting_.begin(); batch != waiting_.end();) {
-    if (batch->second.due > host_.loop.now()) {
-      flush_by(batch++->second.due);
-    } else {
-      tasks_.spawn(send(batch->first, std::move(batch->second.request)));
-      batch = waiting_.erase(batch);
-    }
+  const auto place_in_line = [this](const auto& entry) {
+    const auto& [link, batch] = entry;
+    return std::pair(being_called_.contains(link) ? os::kNever : turn_of(batch), batch.due);
+  };
+  while (!waiting_.empty()) {
+    const auto next = std::ranges::min_element(waiting_, {}, place_in_line);
+    if (const os::Time turn = place_in_line(*next).first; turn > host_.loop.now())
+      return flush_by(turn);
+    auto leaving = waiting_.extract(next);
+    calls_.spend(host_.loop.now(), leaving.mapped().has_new_mark ? 1 : 1 / host_.budget.pace());
+    being_called_.insert(leaving.key());
+    tasks_.spawn(send(leaving.key(), std::move(leaving.mapped().request)));
   }
 }
 
@@ -134,9 +149,16 @@ os::Task<> Announcer::send(os::Address to, protocol::Announce batch) {
          !overlay_.is_silent(to) && host_.loop.now() < end;)
       co_await os::sleep(host_.loop, kRetryPause / 50);
   }
-  under_way_ -= batch.news_size();
+  being_called_.erase(to);
   // A link that is only slow has the news by now, and must not get it twice.
-  if (sent || !overlay_.is_silent(to)) co_return;
+  if (sent || !overlay_.is_silent(to)) {
+    under_way_ -= batch.news_size();
+    if (const auto next = waiting_.find(to); next != waiting_.end())
+      flush_by(turn_of(next->second));
+    co_return;
+  }
+  if (auto behind = waiting_.extract(to)) batch.MergeFrom(behind.mapped().request);
+  under_way_ -= batch.news_size();
   for (News& news : *batch.mutable_news()) pass_on(std::move(news));
 }
 

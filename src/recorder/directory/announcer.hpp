@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "os/allowance.hpp"
 #include "recorder/directory/overlay.hpp"
 #include "recorder/directory/registry.hpp"
 #include "recorder/store/store.hpp"
@@ -11,6 +12,9 @@ namespace tickrec::recorder {
 
 // Tells the registrars which marks and sessions this recorder has, and passes on others' news. News
 // may be lost, which costs a look-up a survey.
+//
+// More news makes larger calls, and not more of them (rule 39). A link has one call at a time, and
+// all links share an allowance. News of new marks goes first, and has half of that to itself.
 class Announcer {
  public:
   using News = protocol::Announce::News;
@@ -27,6 +31,7 @@ class Announcer {
   struct Batch {
     protocol::Announce request;
     os::Time due = os::kNever;
+    bool has_new_mark = false;
   };
 
   void announce(const Bytes& id, News::Kind kind, bool urgent);
@@ -34,6 +39,7 @@ class Announcer {
   os::Task<> keep_repeating();
   void flush_by(os::Time time);
   void flush();
+  os::Time turn_of(const Batch& batch) const;
   os::Task<> send(os::Address to, protocol::Announce batch);
 
   os::Host& host_;
@@ -44,7 +50,9 @@ class Announcer {
   std::set<Bytes, std::less<>> announced_;
   std::set<Bytes> changed_;
   std::map<os::Address, Batch> waiting_;  // By the link that they go to.
-  size_t under_way_ = 0;                  // News, waiting or in calls.
+  std::set<os::Address> being_called_;
+  os::Allowance calls_;
+  size_t under_way_ = 0;  // News, waiting or in calls.
   os::Time flush_due_ = os::kNever;
   os::Timer flush_timer_;
   os::Scope tasks_;

@@ -16,8 +16,10 @@ namespace {
 using namespace std::chrono_literals;
 using ledger::Watch;
 
-// Between two calls that are made at once for a new mark, which is about to be looked up.
+// A call is made at once for a new mark, which is about to be looked up. The next waits this long,
 constexpr os::Duration kHurryGap = 100ms;
+// or so long that a whole fleet makes one in this time, if all its holders get marks (rule 37).
+constexpr os::Duration kFleetsHurryGap = 1ms;
 constexpr os::Duration kTimeForWord = 150ms;
 constexpr os::Duration kFirstPause = 10ms;
 // A keeper that has no leader may be cut off.
@@ -50,12 +52,17 @@ void LedgerWatch::note_change(const MarkId& mark) {
   changed_.insert(mark);
   if (vouches_.contains(mark) || !has_lease()) return;
   hurry_timer_ = host_.loop.at(std::max(next_hurry_, host_.loop.now()), [this] {
-    next_hurry_ = host_.loop.now() + kHurryGap;
     if (!changed_.empty()) stop_waiting_for_news();
   });
 }
 
+os::Duration LedgerWatch::gap_between_changes() const {
+  return std::clamp<os::Duration>(kFleetsHurryGap * owner_.fleet_size(), kHurryGap,
+                                  ledger::kWatchPeriod);
+}
+
 void LedgerWatch::stop_waiting_for_news() {
+  next_hurry_ = os::Time::min();
   if (!std::exchange(is_waiting_for_news_, false)) return;
   tasks_.cancel();
   tasks_.spawn(run());
@@ -135,8 +142,15 @@ os::Task<> LedgerWatch::run() {
       continue;
     }
     if (keeper != keeper_ || lineage_ != client_.keepers().lineage()) start_anew(keeper);
+    if (!changed_.empty() && awaited_entries_.empty() && host_.loop.now() < next_hurry_) {
+      is_waiting_for_news_ = true;
+      co_await os::sleep_until(host_.loop, next_hurry_);
+      is_waiting_for_news_ = false;
+      continue;
+    }
     const Watch request = next_request();
     const bool tells_all = changed_.empty();
+    if (tells_all && !being_sent_.empty()) next_hurry_ = host_.loop.now() + gap_between_changes();
     const uint64_t call = ++calls_;
     is_waiting_for_news_ = request.wait_ms() > 0;
     // A listing is not given up lightly, since a keeper may be taking hundreds at once (rule 18).
@@ -170,12 +184,13 @@ os::Task<> LedgerWatch::run() {
     if (!tells_all || reply->more()) continue;
     entry_ = reply->clock().entry();
     last_whole_call_ = call;
-    if (host_.loop.now() > leader_heard_ + kLeaderlessPatience) co_await seek_keeper_with_leader();
+    if (host_.loop.now() > next_seeking_) co_await seek_keeper_with_leader();
   }
 }
 
 // It stays if there is no leader at all, since each keeper would have to be told of all the marks.
 os::Task<> LedgerWatch::seek_keeper_with_leader() {
+  next_seeking_ = host_.loop.now() + owner_.pause();
   const size_t passed_over = host_.random.below(ledger::kMostKeepers);
   const os::Address other = keeper_after(passed_over);
   const ledger::FindLedger question;
@@ -199,11 +214,12 @@ void LedgerWatch::start_anew(const os::Address& keeper) {
   if (lineage_ != client_.keepers().lineage()) entry_ = newest_told_ = 0;
   lineage_ = client_.keepers().lineage();
   keeper_ = keeper;
-  leader_heard_ = host_.loop.now();
+  next_seeking_ = host_.loop.now() + kLeaderlessPatience + owner_.pause();
   watch_.Clear();
   watch_.set_recorder(self_.id());
   watch_.set_watch(host_.random());
   watch_.set_wants_lease(true);
+  next_hurry_ = os::Time::min();
   vouches_.clear();
   changed_.clear();
   being_sent_.clear();
@@ -233,7 +249,7 @@ Watch LedgerWatch::next_request() {
 os::Task<> LedgerWatch::take(const Watch::Reply& reply) {
   newest_told_ = reply.clock().entry();
   if (!reply.known().leader().empty()) {
-    leader_heard_ = host_.loop.now();
+    next_seeking_ = host_.loop.now() + kLeaderlessPatience + owner_.pause();
     owner_.on_clock(reply.clock());
   }
   protocol::Append ends;

@@ -22,6 +22,9 @@ class LedgerWatch {
     std::function<void(const protocol::LedgerClock&)> on_clock;
     // It calls no keeper before this time. Asked again whenever the keepers change.
     std::function<os::Time()> turn;
+    // Before a call to the keepers that the whole fleet may want to make.
+    std::function<os::Duration()> pause;
+    std::function<size_t()> fleet_size;
   };
 
   // All of these must outlive it.
@@ -45,6 +48,7 @@ class LedgerWatch {
   bool has_lease() const { return time_with_sleep() < leased_until_; }
   void note_change(const MarkId& mark);
   void stop_waiting_for_news();
+  os::Duration gap_between_changes() const;
   os::Task<> run();
   void take_lease(const ledger::Watch::Reply& reply, os::Time sent);
   os::Task<> seek_keeper_with_leader();
@@ -63,7 +67,7 @@ class LedgerWatch {
 
   os::Address keeper_;  // Empty if there is no watch.
   size_t keepers_passed_over_ = 0;
-  os::Time leader_heard_;
+  os::Time next_seeking_;  // Of another keeper, unless this one hears a leader by then.
   ledger::Lineage lineage_;
   ledger::Watch watch_;
   std::set<MarkId> changed_;  // These two are marks that have come or gone.
@@ -74,7 +78,7 @@ class LedgerWatch {
   std::map<MarkId, Bytes> vouches_;          // Serialised.
   os::Time leased_until_ = os::Time::min();  // By time_with_sleep().
   int64_t leased_until_unix_ms_ = 0;
-  os::Time next_hurry_ = os::Time::min();
+  os::Time next_hurry_ = os::Time::min();  // No changes are sent before, unless someone waits.
   os::Timer hurry_timer_;
   uint64_t seats_since_ = 0;
 

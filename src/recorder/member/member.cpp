@@ -97,7 +97,9 @@ void Member::start() {
   watch_.emplace(host_, store_, self_, standing_, client_, watch_route_,
                  LedgerWatch::Owner{std::bind_front(&Member::take_cluster_row, this),
                                     std::bind_front(&Member::note_clock, this),
-                                    std::bind_front(&Member::turn, this)});
+                                    std::bind_front(&Member::turn, this),
+                                    std::bind_front(&Member::pause_before_asking_keepers, this),
+                                    others_.fleet_size});
   joiner_.emplace(host_, self_, client_, others_.delegates());
   purger_.emplace(host_.loop, store_, client_, *watch_);
   if (standing_.is_fenced()) log::warning("the recorder is fenced", "why", standing_.why_fenced());

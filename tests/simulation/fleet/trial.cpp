@@ -18,6 +18,7 @@ using namespace std::chrono_literals;
 constexpr double kFoundingSeconds = 10;
 constexpr double kJoiningSeconds = 30;
 constexpr double kLookUpSeconds = 0.3;
+constexpr double kLookUpSecondsInFlood = 1;  // While the backlog is saved, within 10 s.
 constexpr double kSearchSeconds = 1;
 constexpr double kAnswerSeconds = 10;
 constexpr double kPartOfRoomsMoved = 0.02;
@@ -30,6 +31,7 @@ double packets_at_rest(Role role) {
   return role == Role::kSeed || role == Role::kOther ? 120 : 800;
 }
 
+constexpr const char* kFlood = "flood";
 constexpr unsigned kPressesPerSecond = 10;
 constexpr unsigned kBurstPresses = 500;
 constexpr os::Duration kRoomsOpen = 10s;
@@ -90,8 +92,10 @@ class Trial {
 
   void verify_backlog() {
     constexpr os::Duration kTime = 30s;
+    const Census flood(fleet_);
     traffic_.add_backlog(plan_.backlog, 10s);
-    universe_.run_for(10s);
+    press_for(10s, kFlood);
+    print("flood", flood);
     const uint64_t before = count_verified();
     const os::Time start = universe_.now();
     const Census census(fleet_);
@@ -260,7 +264,7 @@ class Trial {
                                         {"re-runs", &Seen::reruns},
                                         {"searches", &Seen::searches}}) {
         const Times& some = seen.*times;
-        (all.*times).add(some);
+        if (period != kFlood || times != &Seen::look_ups) (all.*times).add(some);
         fmt::print(out_, "{}: {} {}, {} failed; median {:.3f} s, 90% {:.3f}, 99% {:.3f}\n", period,
                    some.size(), name, some.failed(), some.quantile(0.5), some.quantile(0.9),
                    some.quantile(0.99));
@@ -269,6 +273,9 @@ class Trial {
     verdict_.reached["a mark was looked up"] = all.look_ups.size();
     at_most("acknowledgement p99.9", all.acknowledgements.quantile(0.999), kAnswerSeconds);
     at_most("look-up p99", all.look_ups.quantile(0.99), kLookUpSeconds);
+    if (seen_.contains(kFlood))
+      at_most("look-up p99 in the flood", seen_[kFlood].look_ups.quantile(0.99),
+              kLookUpSecondsInFlood);
     at_most("search p99", all.searches.quantile(0.99), kSearchSeconds);
   }
 
