@@ -33,3 +33,8 @@ The third is for the time after a leader has fallen. Those calls were 600 packet
 | Only a room's first marks are urgent | Not built. It would keep other rooms' look-ups quick in a flood, but those of the flooding room would each cost a survey |
 
 In the flood, news takes longer than a look-up waits for it, and each machine answered five surveys a second.
+
+## News that is late
+
+With 50 of 1,000 machines cut off, the look-ups' p99 was 0.19 s in some histories and 0.5 or 0.6 s in others. A registrar waited 0.44 s for news of all three holders, and in the first seconds each of nine routes meets a silent hop one time in seven.
+It now waits 70 ms once it knows one holder. Seeds 5 and 6 then gave 0.08 and 0.20 s.

@@ -17,6 +17,10 @@ using protocol::Subject;
 // A look-up may overtake the news of a mark that has just been acknowledged, so registrars wait
 // for most of this time.
 constexpr std::chrono::milliseconds kFindTime = 500ms;
+// Once one holder is known, news of the others has this long to reach a registrar, and the other
+// registrars this long to answer. Any that takes longer has probably met a silent hop.
+constexpr os::Duration kTimeForOtherHolders = 70ms;
+constexpr os::Duration kTimeForOtherRegistrars = 20ms;
 // A small fleet has no registrars, and is asked whole.
 constexpr std::chrono::milliseconds kSmallFindTime = 150ms;
 // Enough for a survey to find its way round several silent recorders.
@@ -133,8 +137,10 @@ os::Task<protocol::Find::Reply> Directory::ask_registrars(Subject subject) {
     calls.add(registrar, answer(std::move(request)));
   }
   unsigned late = 0;
-  while (!has_every_holder(found)) {
-    auto finished = co_await calls.next();
+  for (os::Time enough = os::kNever; !has_every_holder(found);) {
+    if (!found.matches().empty())
+      enough = std::min(enough, host_.loop.now() + kTimeForOtherRegistrars);
+    auto finished = co_await calls.next(enough);
     if (!finished) break;
     if (finished->outcome) protocol::merge(found, finished->outcome->findings());
     // A reply is also empty, but quick, for a prefix that is too short.
@@ -174,12 +180,14 @@ os::Task<AskRegistrar::Reply> Directory::read_registry(AskRegistrar request) {
   AskRegistrar::Reply reply;
   if (width >= (next == roster_.ring().end() ? 0 : next->first) - first) co_return reply;
 
-  const os::Time deadline =
+  os::Time deadline =
       host_.loop.now() + std::min(kFindTime, std::chrono::milliseconds(request.route().time_ms()));
-  while (!has_every_holder(registry_.find(range)) && host_.loop.now() < deadline)
-    co_await registry_.changed().wait_until(deadline);
-  *reply.mutable_findings() = registry_.find(range);
-  co_return reply;
+  for (;; co_await registry_.changed().wait_until(deadline)) {
+    const Findings& found = *reply.mutable_findings() = registry_.find(range);
+    if (has_every_holder(found) || host_.loop.now() >= deadline) co_return reply;
+    if (!found.matches().empty())
+      deadline = std::min(deadline, host_.loop.now() + kTimeForOtherHolders);
+  }
 }
 
 os::Task<Findings> Directory::find_here(Subject subject) {
