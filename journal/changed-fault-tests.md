@@ -104,3 +104,4 @@ Model testers who had not made these changes read them. Those that are not liste
 | `test_directory.py` | It lets a lease end before it expects an unconfirmed answer | Until then "confirmed" is true |
 | Two tests of `diverged_marks` | They count a worker's own mark if there is one | They passed only if its sample came too late |
 | `test_idle_connections_give_way_to_a_new_one` | A reset counts as closed | A socket that is closed with unread bytes is reset |
+| `AThousandRecordersFindEachNewMarkInAFewHopsOverAFewConnections` | A recorder may call 31 addresses, where it was 33. **The leader may canvass eight keepers besides** | Recorders with the most links call 30, so the old bound held only if one with few came to lead |

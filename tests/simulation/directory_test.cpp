@@ -18,12 +18,14 @@ TEST_F(WithoutGateways, AThousandRecordersFindEachNewMarkInAFewHopsOverAFewConne
   }
   EXPECT_EQ(surveys(), 0U);
   EXPECT_LE(calls["tickrec.protocol.AskRegistrar"], 3 * 4 * kMarks);
-  EXPECT_LE(most_peers(), 33U);
+  EXPECT_LE(most_peers(), 31U);
+  EXPECT_LE(canvassed.size(), 8U);
 
   calls.clear();
   EXPECT_THAT(refusal(MarkId().hex()), HasSubstr("there is no mark"));
   EXPECT_EQ(calls["tickrec.protocol.SurveyArc"], 999U);
-  EXPECT_LE(most_peers(), 33U);
+  EXPECT_LE(most_peers(), 31U);
+  EXPECT_LE(canvassed.size(), 8U);
 }
 
 TEST_F(WithoutGateways, WithATenthCutOffEveryMarkInReachIsFoundAndNoneIsSaidNotToExist) {

@@ -32,8 +32,9 @@ class WithoutGateways : public testing::Test {
     settings.recorders.assign(addresses.end() - 4, addresses.end());
     universe.run_for(20s);
     universe.wires.on_reply = [this](const sim::Wires::Request& call, const Bytes&) {
-      peers[call.from].insert(call.to);
-      ++calls[std::string(protocol::detail::open_request(call.payload).name)];
+      const std::string name(protocol::detail::open_request(call.payload).name);
+      (name == "tickrec.ledger.Canvass" ? canvassed : peers[call.from]).insert(call.to);
+      ++calls[name];
     };
   }
 
@@ -100,7 +101,8 @@ class WithoutGateways : public testing::Test {
   std::vector<os::Address> addresses;  // The last few are the seeds.
   protocol::Settings settings;
   sim::Process desk{universe, "desk", protocol::Role::kOperator};
-  std::map<std::string, std::set<os::Address>> peers;
+  std::map<std::string, std::set<os::Address>> peers;  // But for those that it canvasses.
+  std::set<os::Address> canvassed;
   std::map<std::string, uint64_t> calls;
   os::Duration slowest{};
 };
