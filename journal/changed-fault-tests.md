@@ -105,3 +105,4 @@ Model testers who had not made these changes read them. Those that are not liste
 | Two tests of `diverged_marks` | They count a worker's own mark if there is one | They passed only if its sample came too late |
 | `test_idle_connections_give_way_to_a_new_one` | A reset counts as closed | A socket that is closed with unread bytes is reset |
 | `AThousandRecordersFindEachNewMarkInAFewHopsOverAFewConnections` | A recorder may call 31 addresses, where it was 33. **The leader may canvass eight keepers besides** | Recorders with the most links call 30, so the old bound held only if one with few came to lead |
+| `Simulation.RoomsThatSendRecipesKeepEveryRule` | It goes on after eight seeds, up to 40, until each rare case is reached. Every seed must keep every rule | A recipe is repaired in 6 of 24 seeds, so one history in ten had none in the first eight |

@@ -84,17 +84,18 @@ TEST_F(Simulation, FullBinsGiveWayToLiveMarksAndKeepALastCopy) {
 }
 
 TEST_F(Simulation, RoomsThatSendRecipesKeepEveryRule) {
-  std::map<std::string, uint64_t> reached;
-  for (uint64_t seed = 0; seed < 8; ++seed) {
+  std::set<std::string> unreached{
+      "keys were made for a press",  "keys were made in idle time", "a recipe worked",
+      "a recipe made another world", "a recipe was repaired",       "a base was made for a reader"};
+  // The rarest comes in a quarter of the seeds, so the first eight may well lack it.
+  for (uint64_t seed = 0; seed < 8 || (seed < 40 && !unreached.empty()); ++seed) {
     const Verdict verdict = run_young_rooms(seed);
     EXPECT_THAT(verdict.violations, IsEmpty()) << "see: tickrec-simulate --young --trace " << seed;
-    for (const auto& [situation, times] : verdict.reached) reached[situation] += times;
+    for (const auto& [situation, times] : verdict.reached) {
+      if (times > 0) unreached.erase(situation);
+    }
   }
-  for (const char* situation :
-       {"keys were made for a press", "keys were made in idle time", "a recipe worked",
-        "a recipe made another world", "a recipe was repaired", "a base was made for a reader"}) {
-    EXPECT_GT(reached[situation], 0) << situation;
-  }
+  EXPECT_THAT(unreached, IsEmpty());
 }
 
 TEST_F(Simulation, NoRuleDependsOnATimer) {
