@@ -115,6 +115,7 @@ Exit exit_for(const std::vector<Case>& cases) {
 struct Batch {
   SuiteChoice suite;
   std::string build;
+  std::vector<std::string> files;
   std::string check;
   std::string junit;
   std::optional<uint64_t> from;
@@ -127,6 +128,7 @@ struct Batch {
   void declare(Arguments& arguments) {
     arguments.optional("--build", build,
                        "The library to test (default: each one's recorded build)");
+    declare_files(arguments, files);
     arguments.optional("--check", check,
                        "A Lua file (default: NAME.lua beside NAME.tickrec, or the mark's own)");
     arguments.optional("--from", from, "The first step of every case, such as 0");
@@ -194,7 +196,7 @@ struct Batch {
                        .prove = !quick,
                        .first_step_is_chosen = from.has_value(),
                        .player = {.afresh = afresh}};
-    if (!build.empty()) trial.patched = read_build(build);
+    read_patch(build, files, trial);
     if (!check.empty()) trial.check = rerun::CheckSource::read(check);
     if (trial.check) const rerun::Check compiles(*trial.check);
     const std::vector<SuiteEntry> entries = suite.list(context);

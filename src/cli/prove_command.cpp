@@ -23,13 +23,16 @@ struct Prove {
 
   void declare(Arguments& arguments) {
     target.declare_with_steps(arguments);
-    arguments.required("--build", build, "The patched library");
+    arguments.optional("--build", build, "The patched library");
+    declare_files(arguments, target.files);
     arguments.optional("--check", check, "A Lua file that describes the bug; a crash needs none");
     declare_patch_options(arguments, target.ignored_paths, target.afresh);
     placement.declare(arguments);
   }
 
   Exit run(Context& context) const {
+    if (build.empty() && target.files.empty())
+      fail(Cause::kInvalid, "give the patch to prove, with --build or --file");
     const auto workers = placement.find_workers(context, target);
     const auto recording = target.open(context);
     rerun::Trial trial = target.trial(*recording, build, check);

@@ -49,6 +49,7 @@ struct Rerun {
   void declare(Arguments& arguments) {
     target.declare_with_steps(arguments);
     arguments.optional("--build", build, "A patched library, to compare with the recorded one");
+    declare_files(arguments, target.files);
     arguments.optional("--check", check, "A Lua file with a condition to test at every step");
     declare_patch_options(arguments, target.ignored_paths, target.afresh);
     placement.declare(arguments);
@@ -187,6 +188,8 @@ struct Rerun {
     if (!server.empty() && (!check.empty() || hashes || full_hash)) {
       fail(Cause::kInvalid, "a server gives no report, so leave out --check and the hashes");
     }
+    if (!server.empty() && !target.files.empty())
+      fail(Cause::kInvalid, "a server cannot take --file: it reads this machine's files");
     if (!server.empty() && placement.on_workers)
       fail(Cause::kInvalid, "a server runs here, so leave out --workers");
     const rerun::StageTimes stage_times = rerun::StageTimes::since_process_start();

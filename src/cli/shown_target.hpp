@@ -14,6 +14,7 @@ struct ShownTarget : Target {
     arguments.optional(
         "--build", build,
         "A patched library to play, from the window's start, or for earlier steps from step 0");
+    declare_files(arguments, files);
     arguments.flag("--afresh", afresh, "Let that build's new globals and files start with no past");
   }
 

@@ -119,7 +119,7 @@ rerun::PlayerOptions Target::player() const {
 rerun::Trial Target::trial(rerun::Recording& recording, const std::string& build_path,
                            const std::string& check_path) const {
   // A verdict on "the mark" must be on all of it.
-  const bool judges = !build_path.empty() || !check_path.empty();
+  const bool judges = !build_path.empty() || !files.empty() || !check_path.empty();
   if (judges && !choice.step && !(choice.from && choice.to)) recording.window_gaps().require_none();
   rerun::Trial trial{.steps = recording.steps(choice),
                      .ignored_paths = ignored_paths,
@@ -128,7 +128,7 @@ rerun::Trial Target::trial(rerun::Recording& recording, const std::string& build
                      .player = player(),
                      .progress = progress_line(),
                      .announce = announce};
-  if (!build_path.empty()) trial.patched = read_build(build_path);
+  read_patch(build_path, files, trial);
   if (!check_path.empty()) trial.check = rerun::CheckSource::read(check_path);
   return trial;
 }
@@ -138,6 +138,18 @@ void declare_patch_options(Arguments& arguments, std::vector<std::string>& ignor
   arguments.flag("--afresh", afresh, "Let the patch's new globals and files start with no past");
   arguments.optional("--ignore", ignored_paths,
                      "A path to leave out when the builds are compared; may repeat");
+}
+
+void declare_files(Arguments& arguments, std::vector<std::string>& files) {
+  arguments.optional("--file", files,
+                     "A changed script or data file, or a folder, as [PATH=]NEW; may repeat");
+}
+
+void read_patch(const std::string& build_path, const std::vector<std::string>& files,
+                rerun::Trial& trial) {
+  trial.files = rerun::read_given_files(files);
+  if (trial.files) trial.patched.emplace();
+  if (!build_path.empty()) trial.patched = read_build(build_path);
 }
 
 bool is_hex(const std::string& name) {

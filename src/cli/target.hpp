@@ -16,6 +16,7 @@ struct Target {
   rerun::StepChoice choice;
   std::string step_timeout = "10s";
   bool game_output = false;
+  std::vector<std::string> files;
   std::vector<std::string> ignored_paths;
   bool afresh = false;
 
@@ -41,6 +42,10 @@ std::unique_ptr<rerun::Recording> confirm(Context& context, const rerun::Recordi
 
 void declare_patch_options(Arguments& arguments, std::vector<std::string>& ignored_paths,
                            bool& afresh);
+void declare_files(Arguments& arguments, std::vector<std::string>& files);
+// Of --build and --file. It leaves the trial with no patch if neither is given.
+void read_patch(const std::string& build_path, const std::vector<std::string>& files,
+                rerun::Trial& trial);
 // Whether it could be the start of an id.
 bool is_hex(const std::string& name);
 bool names_a_file(const std::string& name);

@@ -133,14 +133,17 @@ TimelineView timeline_view(const std::string& name) {
 std::string Views::choose_build(const Query& query, rerun::Trial& trial) {
   std::string id = text(query, "build");
   if (!query.body().empty()) {
-    const game::Definition is_a_game{elf::File(query.body())};
+    if (const rerun::Patch patch = rerun::unpack_patch(query.body()); !patch.build.empty())
+      const game::Definition is_a_game{elf::File(patch.build)};
     id = format::object_id(query.body()).hex();
     builds_.find_or_keep(id, std::make_shared<const Bytes>(query.body()));
   }
   if (id.empty()) return id;
   const auto library = builds_.find(id);
   if (!library) fail(Cause::kNotFound, "this worker no longer has that build; send it again");
-  trial.patched = *library;
+  rerun::Patch patch = rerun::unpack_patch(*library);
+  trial.patched = std::move(patch.build);
+  trial.files = std::move(patch.files);
   return id;
 }
 
@@ -178,6 +181,8 @@ std::string Views::answer(const Query& query, const Bench& bench) {
   const std::string build = choose_build(query, trial);
 
   Json common{{"build", build.empty() ? Json() : Json(build)},
+              {"has_library", trial.patched && !trial.patched->empty()},
+              {"has_files", trial.files != nullptr},
               {"ledger_confirmed", described.as_of().confirmed()}};
   if (play != nullptr) return with_members(play(query, recording(), std::move(trial)), common);
 

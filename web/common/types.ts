@@ -191,6 +191,11 @@ export interface Report {
   carried_over: string[];
   started_afresh: string[];
   not_compared?: string[];
+  changed_files?: string[];
+  notes_on_files?: string[];
+  /** What the patch has. An older worker's is always a library alone. */
+  has_library?: boolean;
+  has_files?: boolean;
 }
 
 export interface Recorder {

@@ -11,8 +11,8 @@ function quoted(word: string): string {
 
 const flag = (name: string, step?: number) => (step === undefined ? "" : ` ${name} ${step}`);
 
-function patchFlags({ build, afresh }: Scene): string {
-  return `${build ? " --build PATCHED.so" : ""}${afresh ? " --afresh" : ""}`;
+function patchFlags({ patchOptions, afresh }: Scene): string {
+  return `${patchOptions}${afresh ? " --afresh" : ""}`;
 }
 
 export function rerunCommand(scene: Scene): string {

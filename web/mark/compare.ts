@@ -1,4 +1,4 @@
-// A patched build: sending one to the worker, and what it changes.
+// A patch: sending one to the worker, and what it changes.
 import { get, persist, send } from "../common/api";
 import { badge, type Tone } from "../common/badges";
 import {
@@ -18,6 +18,7 @@ import { shortId, stepsText } from "../common/format";
 import { address, navigate, type Params } from "../common/router";
 import type { Mark, Report } from "../common/types";
 import { OUTLIVED } from "./heading";
+import { buildAsPatch, filesAsPatch, folderAsPatch } from "./patch";
 import type { Scene } from "./scene";
 import { addressOf, goTo } from "./stretches";
 
@@ -52,46 +53,54 @@ export function awaitedBanner(scene: Scene, comparison: Params): HTMLElement {
 /** By mark: the build that is being compared, and what redraws the latest view's button. */
 const uploads = new Map<string, { name: string; showState: () => void }>();
 
-/** Asks for a game library, and compares it as the command does, whatever is on the screen. */
+const WAYS = [
+  { label: "Compare a patched build…", asPatch: buildAsPatch, input: {} },
+  { label: "Changed files…", asPatch: filesAsPatch, input: { multiple: true } },
+  { label: "A changed folder…", asPatch: folderAsPatch, input: { webkitdirectory: true } },
+];
+
+/** Asks for a patch, and compares it as the command does, whatever is on the screen. */
 export function patchChooser({ mark }: Scene): HTMLElement {
   const { id } = mark.value;
-  const label = "Compare a patched build…";
-  const input = h("input", { type: "file", hidden: true });
-  const chooser = button("", () => input.click(), label);
+  const choosers = WAYS.map(({ label, asPatch, input: kind }) => {
+    const input = h("input", { type: "file", hidden: true, ...kind });
+    input.onchange = () => {
+      const files = [...(input.files ?? [])];
+      if (files.length > 0) void upload(files, asPatch).then(() => (input.value = ""));
+    };
+    return { label, input, chooser: button("", () => input.click(), label) };
+  });
   const showState = () => {
     const name = uploads.get(id)?.name;
-    chooser.disabled = name !== undefined;
-    fill(chooser, name === undefined ? label : `Re-running with ${name}…`);
+    choosers.forEach(({ label, chooser }, place) => {
+      chooser.disabled = name !== undefined;
+      fill(chooser, name === undefined || place > 0 ? label : `Re-running with ${name}…`);
+    });
   };
   const running = uploads.get(id);
   if (running) running.showState = showState;
   showState();
-  const upload = async (file: File) => {
+  const upload = async (files: File[], asPatch: (files: File[]) => Promise<Blob>) => {
     const asked = mark.value;
-    const own = { name: file.name, showState };
+    const name = files.length > 1 ? `${files.length} files` : (files[0]?.name ?? "");
+    const own = { name, showState };
     uploads.set(id, own);
     showState();
     try {
-      if (file.size === 0)
-        throw new Error(`The file ${file.name} is empty. Is it still being built?`);
-      const report = await send<Report>("POST", `marks/${id}/rerun/report`, {}, file);
+      const patch = await asPatch(files);
+      const report = await send<Report>("POST", `marks/${id}/rerun/report`, {}, patch);
       last = { key: keyOf(asked, { build: report.build }), report };
       // A move to another stretch ends the visit, but not the wait for this.
       if (location.pathname === address(`/marks/${id}`))
         navigate(address(`/marks/${id}`, { build: report.build }));
-      else
-        toast(`Mark ${shortId(id)}, with ${file.name}: ${report.text.split("\n")[0] ?? ""}`, "bad");
+      else toast(`Mark ${shortId(id)}, with ${name}: ${report.text.split("\n")[0] ?? ""}`, "bad");
     } catch (error) {
       toast(messageOf(error), "bad");
     }
     uploads.delete(id);
-    input.value = "";
     own.showState();
   };
-  input.onchange = () => {
-    if (input.files?.[0]) void upload(input.files[0]);
-  };
-  return h("span", "", chooser, input);
+  return h("span", "patches", ...choosers.flatMap(({ chooser, input }) => [chooser, input]));
 }
 
 /** That of an inconclusive re-run may not be the patch's doing, so it is not shown. */
@@ -183,6 +192,8 @@ export function differencePanel(scene: Scene, report: Report): HTMLElement {
     ...report.started_afresh.map((name) => `Started afresh: ${name}`),
     ...report.carried_over.map((note) => `Carried over: ${note}`),
     ...(report.not_compared ?? []).map((part) => `Not compared: ${part}`),
+    ...(report.changed_files ?? []).map((path) => `Changed file: ${path}`),
+    ...(report.notes_on_files ?? []),
     ...report.text.split("\n").filter((line) => line.startsWith("Files came from the recording")),
   ];
   const headline = proof?.verdict ?? verdict;

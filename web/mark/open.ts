@@ -227,6 +227,9 @@ export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
     lastStep: new Watched(steps.last),
     firstShown: clamp(lostFrom, steps.first - MOST_STEPS, steps.first),
     build,
+    patchOptions:
+      (report && report.has_library !== false ? " --build PATCHED.so" : "") +
+      (report?.has_files ? " --file CHANGED" : ""),
     awaited,
     compared,
     chosen: report ? chosen : {},

@@ -31,6 +31,8 @@ export interface Scene {
   firstShown: number;
   /** The patched build, in a comparison. */
   build: string | undefined;
+  /** How a command is given that patch. */
+  patchOptions: string;
   /** A link's comparison that cannot be shown yet. */
   awaited: Params | undefined;
   /** The steps that its verdict is on. It shows no others, so moving about never changes that. */

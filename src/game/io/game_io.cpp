@@ -4,6 +4,7 @@
 
 #include "game/io/call_table.hpp"
 #include "game/io/live_io.hpp"
+#include "game/io/served_files.hpp"
 #include "game/io/server_calls.hpp"
 #include "game/io/simulated_io.hpp"
 
@@ -24,6 +25,7 @@ struct GameIo::Sources {
   SimulatedIo simulated{state};
   RecordedIo* for_readings = &recorded;
   IoSource* current = &live;
+  std::optional<ServedFiles> served;
 };
 
 GameIo::GameIo() : sources_(std::make_unique<Sources>()) {}
@@ -68,6 +70,12 @@ bool GameIo::keeps_folders_apart() const {
 void GameIo::simulate_for_patch() {
   sources_->for_readings = &sources_->simulated;
   sources_->simulated.simulate_for_patch();
+}
+
+void GameIo::serve_files(Bytes packed) { sources_->served.emplace(std::move(packed)); }
+
+std::set<std::string> GameIo::take_used_files() {
+  return sources_->served ? sources_->served->take_used() : std::set<std::string>();
 }
 
 void GameIo::simulate_other_play(Bytes usual_readings) {
@@ -137,7 +145,8 @@ int64_t GameIo::answer(Request request, const char* path, uint64_t number, void*
   if (request != Request::kSleep) in_use.emplace(sources_->state.log);
   if (request != Request::kRepeat) note_new_feature();
   IoSource& source = *sources_->current;
-  const int64_t result = source.answer(*rule, call);
+  const int64_t result =
+      sources_->served ? sources_->served->answer(source, *rule, call) : source.answer(*rule, call);
   if (result >= 0 && rule->note != nullptr) rule->note(source, call);
   return result;
 }

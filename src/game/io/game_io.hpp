@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "base/error.hpp"
 #include "base/readings.hpp"
@@ -61,6 +62,9 @@ class GameIo {
   // Either or both of these two may come before the first begin_recorded().
   // For a patch. Once it has written to a path that the room did not use, no file can be read.
   void simulate_for_patch();
+  // For a patch that has changed files, as append_served_file() packs them.
+  void serve_files(Bytes packed);
+  std::set<std::string> take_used_files();  // See ServedFiles::take_used().
   // For steps that no room has played. What a step's own readings lack is taken from these, or from
   // what the game has done to the FirstFiles among them.
   void simulate_other_play(Bytes usual_readings);

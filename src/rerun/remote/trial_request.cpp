@@ -118,7 +118,11 @@ TrialResult carry_out(const TrialRequest& request, Bytes patched, const Cluster&
   StageTimes times = StageTimes::since_process_start();
   Trial trial = trial_in(request);
   const std::unique_ptr<Recording> recording = open(request, cluster, trial.steps);
-  if (!patched.empty() && !request.is_piece()) trial.patched = std::move(patched);
+  if (!patched.empty() && !request.is_piece()) {
+    Patch patch = unpack_patch(std::move(patched));
+    trial.patched = std::move(patch.build);
+    trial.files = std::move(patch.files);
+  }
   const std::optional<MemoryTurn> turn = MemoryTurn::if_limited(*recording, trial);
   TrialResult result;
   if (request.is_piece()) {

@@ -51,9 +51,9 @@ protocol::Query query_for(const TrialRequest& request, const Trial& trial,
   protocol::Query query;
   query.set_play(request.SerializeAsString());
   query.set_token(token);
-  if (trial.patched) query.set_body(*trial.patched);
+  if (trial.patched) query.set_body(pack_patch(*trial.patched, trial.files.get()));
   if (query.ByteSizeLong() > limits::kMessageBytes - limits::kKiB)
-    fail(Cause::kUnavailable, "the build is too large to send to a worker");
+    fail(Cause::kUnavailable, "the patch is too large to send to a worker");
   return query;
 }
 

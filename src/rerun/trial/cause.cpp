@@ -106,7 +106,8 @@ Mending mending_from(Recording& recording, const Trial& trial, Step start, Step 
 
 bool first_changes_the_failure(Recording& recording, const Trial& trial, const Report& report,
                                Step failure, StageTimes& stage_times) {
-  if (report.first_departure() != failure) return false;
+  // Rule 48: state that was not compared may have steered play.
+  if (report.first_departure() != failure || report.loaded) return false;
   if (failure - report.steps.first > kStepsOfAgreement) return true;
   Trial earlier =
       quietly(trial, recording.runnable_end_of({failure - (kStepsOfAgreement + 1), failure}));

@@ -6,6 +6,7 @@
 #include "base/text.hpp"
 #include "graft/graft.hpp"
 #include "rerun/replay/first_answers.hpp"
+#include "rerun/trial/changed_files.hpp"
 #include "rerun/trial/late_set_up.hpp"
 #include "rerun/trial/script_method.hpp"
 #include "rerun/trial/side_by_side.hpp"
@@ -183,6 +184,10 @@ std::optional<PatchedStart> start_by_graft(Occasion& occasion) {
 }
 
 std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion) {
+  if (const std::optional<Obstacle> obstacle = obstacle_of_files(occasion.trial, base.step)) {
+    occasion.note(*obstacle);
+    return std::nullopt;
+  }
   PatchedStart start = occasion.start(Method::kGraft, occasion.recorded, base);
   start.comparing.had_same_bytes = start.has_recorded_world();
   const format::SessionInfo& session = occasion.recording.session();

@@ -30,8 +30,8 @@ Doubt doubt_about(const Unrecorded& unrecorded) {
           is_a_call
               ? "If nothing of it reaches the world, use an OutsideWorld scope, or name it in "
                 "TICKREC_ALLOW_IMPORTS for this command."
-              : "A re-run has only what the room read in that step. List a new file to read "
-                "under ASSETS. With --afresh, a new file to write is taken to be no link. With "
+              : "A re-run has only what the room read in that step. Give a new file to read "
+                "with --file. With --afresh, a new file to write is taken to be no link. With "
                 "--from 0, what earlier steps used is known too."};
 }
 
@@ -299,7 +299,7 @@ class PatchedPair {
       compare(step);
     }
     if (!report_.first_difference) return;
-    if (report_.possible_difference &&
+    if (report_.possible_difference && !report_.loaded &&
         report_.possible_difference->step >= report_.first_difference->step)
       report_.possible_difference.reset();
     values_.reset();

@@ -99,12 +99,14 @@ Ending play_out(const format::SessionInfo& session, const PlayerOptions& player,
   if (source != nullptr) check.emplace(*source);
   const bool counts = build.watch || !play.run_out.empty(), watches = check || counts;
   const Step first = play.records.front().step;
+  PlayerOptions own = player.silent();
+  own.files = build.files;
   std::unique_ptr<Replay> replay;
   try {
     replay = std::make_unique<Replay>(
         session, start_of(play, build.start),
         StepRange{std::max(first, play.first_checked), play.records.back().step},
-        ReplayOptions{.player = player.silent(),
+        ReplayOptions{.player = std::move(own),
                       .watch = watches,
                       .side_globals = counts ? build.side_globals : decltype(build.side_globals)(),
                       .wait_at_first_step = !play.run_out.empty(),

@@ -22,6 +22,7 @@ struct Contender {
   std::function<void(const types::WorldView&)> watch;  // If set, it is shown each checked step.
   std::map<uint64_t, uint64_t> side_globals;           // As a Replay's, for that and for counters.
   std::stop_token stop;                                // Says that its play is no longer needed.
+  std::shared_ptr<const FilesToServe> files;           // A patch's changed ones.
 };
 
 struct Ending {

@@ -38,7 +38,7 @@ Contender contender_at(Step step, Snapshot start, const format::SessionInfo& ses
     start = replay.snapshot();
   }
   start.log_cursor = LogCursor(std::deque<StepRecord>(1));
-  return {std::move(start)};
+  return {.start = std::move(start), .files = player.files};
 }
 
 // If a play threw within these braces, GCC 12 would destroy the other member twice.

@@ -3,6 +3,7 @@
 #include "game/server/config.hpp"
 #include "rerun/trial/alternate_runs.hpp"
 #include "rerun/trial/cause.hpp"
+#include "rerun/trial/changed_files.hpp"
 #include "rerun/trial/confirmation.hpp"
 #include "rerun/trial/marked_failure.hpp"
 #include "rerun/trial/server_inputs.hpp"
@@ -365,7 +366,11 @@ std::optional<Proof> judge_servers_new_stop(const Recording& recording, const Re
 Attempt attempt(Recording& recording, const Trial& trial, StageTimes& stage_times) {
   PatchRun run = run_patch(recording, trial, stage_times);
   Report& report = run.report;
-  if (trial.on_window) trial.on_window(report);
+  if (trial.on_window) {
+    Report window = report;
+    account_for_files(trial, window);
+    trial.on_window(window);
+  }
   report.proof = judge_recorded_inputs(recording, report);
   if (const auto doubt = judge_raw_packets(report); doubt && rests_on_raw_packets(recording, run)) {
     report.proof = doubt;

@@ -5,6 +5,7 @@
 
 #include "base/readings.hpp"
 #include "base/text.hpp"
+#include "game/io/served_files.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -20,7 +21,24 @@ bool is_the_kernels(BytesView path) {
   return path.starts_with("/dev/") || path.starts_with("/proc/") || path.starts_with("/sys/");
 }
 
+std::string line_of(std::string_view heading, std::vector<std::string> all,
+                    std::string_view ending) {
+  if (all.size() > kMostInALine) {
+    all.resize(kMostInALine);
+    all.emplace_back("and more");
+  }
+  return all.empty() ? "" : fmt::format("{}: {}.{}\n", heading, fmt::join(all, ", "), ending);
+}
+
 }  // namespace
+
+void RecordedFiles::set_changed(const std::vector<std::string>& paths,
+                                const std::set<std::string>& spellings) {
+  for (const std::string& path : paths) changed_.push_back(printable(path));
+  const auto is_given = [&](auto& path) { return spellings.contains(game::plain_path(path)); };
+  std::erase_if(read_, is_given);
+  std::erase_if(missing_, is_given);
+}
 
 void RecordedFiles::note(BytesView packed_readings) {
   for (const Reading& reading : unpack_readings(packed_readings)) {
@@ -50,16 +68,12 @@ std::vector<std::string> RecordedFiles::names() const {
 
 std::string RecordedFiles::line() const {
   std::vector<std::string> all = names();
-  if (all.size() > kMostInALine) {
-    all.resize(kMostInALine);
-    all.emplace_back("and more");
-  } else if (may_be_more_) {
+  if (may_be_more_)
     all.emplace_back(all.empty() ? "any that earlier steps read"
                                  : "and any that earlier steps read");
-  }
-  if (all.empty()) return "";
-  return fmt::format("{}: {}. To try an edit, make that file an asset of the patch.\n",
-                     kFilesNotice, fmt::join(all, ", "));
+  std::string text = line_of("Changed files", changed_, "");
+  for (const std::string& note : notes_) text += note + "\n";
+  return text + line_of(kFilesNotice, std::move(all), " To try an edit, give it with --file.");
 }
 
 }  // namespace tickrec::rerun

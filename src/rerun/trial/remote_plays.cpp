@@ -1,5 +1,6 @@
 #include "rerun/trial/remote_plays.hpp"
 
+#include "rerun/trial/changed_files.hpp"
 #include "rerun/trial/graft_method.hpp"
 #include "rerun/trial/play_task.pb.h"
 
@@ -95,6 +96,7 @@ Bytes play_share(Recording& recording, Trial trial, BytesView request) {
     fail(Cause::kInvalid, "that is no share of a proof");
 
   trial.steps = terms.steps;
+  trial = with_files_placed(recording, std::move(trial));
   trial.has_passed_window = true;
   Occasion occasion(recording, trial);
   const std::optional<PatchedStart> start = start_by_graft(occasion);

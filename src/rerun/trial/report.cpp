@@ -90,9 +90,9 @@ bool is_held_to_hashes(const Report& report) {
 Json evidence_of(const Report& report) {
   Json kinds = Json::array();
   if (!report.method && report.doubt) return kinds;
-  if (is_held_to_hashes(report)) kinds.push_back("hashes");
+  if (is_held_to_hashes(report) && !report.loaded) kinds.push_back("hashes");
   kinds.push_back("messages");
-  if (report.first_byte_difference) kinds.push_back("values");
+  if (report.first_byte_difference && !report.loaded) kinds.push_back("values");
   if (report.subject().check) kinds.push_back("check");
   return kinds;
 }
@@ -111,7 +111,9 @@ std::string method_line(const Report& report) {
                                         "in a room of its own"};
   return fmt::format("Tried {}, {}, against the live room's {}.\n",
                      kWays[static_cast<int>(report.method.value())], question_of(report),
-                     is_held_to_hashes(report) ? "hashes and messages" : "messages and values");
+                     report.loaded               ? "messages"
+                     : is_held_to_hashes(report) ? "hashes and messages"
+                                                 : "messages and values");
 }
 
 std::string obstacle_lines(const Report& report) {
@@ -133,6 +135,11 @@ std::string list_fields(const StepDifference& difference, std::string_view first
   return difference.more_fields ? text + "  and more\n" : text;
 }
 
+bool is_after_loading(const Report& report) {
+  return report.loaded && report.first_difference &&
+         report.first_difference->step > report.loaded->step;
+}
+
 std::string verdict_line(const Report& report) {
   switch (report.verdict()) {
     case Verdict::kInconclusive: {
@@ -145,9 +152,10 @@ std::string verdict_line(const Report& report) {
     case Verdict::kCrashed:
       return fmt::format("Crashed: the patched build {}.\n", report.patched->stop->how);
     case Verdict::kDiffers:
-      return fmt::format("Differs: the patch {} step {}, of {}.\n",
-                         report.possible_difference ? "changes" : "first changes",
-                         report.first_difference->step, report.steps);
+      return fmt::format(
+          "Differs: the patch {} step {}, of {}.\n",
+          report.possible_difference || is_after_loading(report) ? "changes" : "first changes",
+          report.first_difference->step, report.steps);
     case Verdict::kEquivalent:
       return fmt::format(
           "Equivalent: the same values and messages in {}, but other bytes from step {}.\n",
@@ -185,6 +193,10 @@ std::string patch_lines(const Report& report) {
   if (const auto& first = report.first_difference) {
     if (report.patched->stop) text += fmt::format("It first differs at step {}:\n", first->step);
     text += list_fields(*first, "original", "patched");
+  }
+  if (is_after_loading(report) && !report.loaded->fields.empty()) {
+    text += fmt::format("The edit is in the state from step {}:\n{}", report.loaded->step,
+                        list_fields(*report.loaded, "original", "patched"));
   }
   if (const auto& possible = report.possible_difference; possible && !report.doubt)
     text += fmt::format("Perhaps earlier: {} {}\n", possible->why.reason, possible->why.advice);
@@ -249,7 +261,8 @@ std::optional<Step> Report::first_departure() const {
 
 bool Report::is_void() const {
   return verdict() == Verdict::kInconclusive && doubt &&
-         doubt->kind != Doubt::Kind::kUnexplainedBytes && doubt->kind != Doubt::Kind::kSetting;
+         doubt->kind != Doubt::Kind::kUnexplainedBytes && doubt->kind != Doubt::Kind::kSetting &&
+         doubt->kind != Doubt::Kind::kChangedFiles;
 }
 
 Verdict Report::verdict() const {
@@ -351,6 +364,9 @@ Json to_json(const Report& report) {
       {"started_afresh", report.started_afresh},
       {"not_compared", report.not_compared},
       {"recorded_files", report.recorded_files.names()},
+      {"changed_files", report.recorded_files.changed()},
+      {"notes_on_files", report.recorded_files.notes()},
+      {"loaded", to_json(report.loaded)},
       {"times_ms", report.stage_times.json()}};
   StepSet untried;
   if (report.untried) untried.add(*report.untried);

@@ -81,6 +81,8 @@ struct Report {
   std::optional<Step> first_byte_difference;
   std::optional<Step> first_other_messages;         // Than the live room sent.
   std::optional<DoubtfulStep> possible_difference;  // Before any that is certain.
+  // Rule 48: the step in which changed files left other state, after which none was compared.
+  std::optional<StepDifference> loaded;
   std::optional<StepDifference> first_difference;
   // After that, the patch wanted what the recording cannot give. Nothing is known from there on.
   std::optional<DoubtfulStep> cut_short;

@@ -1,6 +1,7 @@
 #include "rerun/trial/side_by_side.hpp"
 
 #include "base/limits.hpp"
+#include "rerun/trial/changed_files.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -56,13 +57,22 @@ bool SideBySide::is_due() const {
 }
 
 void SideBySide::compare(const std::vector<types::Difference>& other_reasons) {
+  if (report_.loaded) {  // Rule 48.
+    if (!other_reasons.empty()) report_.first_difference = {patched_.step(), other_reasons};
+    return;
+  }
+  const auto& files = patched_.answer().used_files();
   const bool is_unsettled = report_.possible_difference.has_value();
-  if (is_unsettled && other_reasons.empty() && !is_due()) return;
+  if (is_unsettled && other_reasons.empty() && files.empty() && !is_due()) return;
   if (patched_.at_end()) worlds_.expect_end();
   types::Changes changes;
   add_changes(original_, changes);
   add_changes(patched_, changes);
   types::Differences found = is_unsettled ? worlds_.compare() : worlds_.compare(std::move(changes));
+  if (!files.empty() && (!found.values.empty() || found.unsettled)) {
+    give_up_values(patched_.step(), {files.begin(), files.end()}, std::move(found), report_);
+    return compare(other_reasons);
+  }
 
   const Step step = found.since_first_step ? report_.steps.first : patched_.step();
   found.values.insert(found.values.end(), other_reasons.begin(), other_reasons.end());

@@ -1,6 +1,7 @@
 #include "rerun/trial/trial.hpp"
 
 #include "base/cut_readings.hpp"
+#include "rerun/trial/changed_files.hpp"
 #include "rerun/trial/confirmation.hpp"
 #include "rerun/trial/divergence.hpp"
 #include "rerun/trial/patch_run.hpp"
@@ -108,12 +109,15 @@ Report run_with_enough_time(Recording& recording, Trial trial, StageTimes& stage
 }  // namespace
 
 Report run_trial(Recording& recording, const Trial& trial) {
+  if (trial.files && !trial.placed_files)
+    return run_trial(recording, with_files_placed(recording, trial));
   if (trial.patched && trial.steps.first == trial.steps.last && trial.steps.first != Step(0))
     return run_trial(recording, from_the_step_before(recording, trial));
   StageTimes stage_times = trial.stage_times.value_or(StageTimes());
   stage_times.end("locate");
   Report report = run_with_enough_time(recording, trial, stage_times);
   if (report.verdict() == Verdict::kDiverged) explain_divergence(recording, trial.player, report);
+  account_for_files(trial, report);
   doubt_missed_steps(recording, trial, report);
   doubt_unhashed_steps(report);
   doubt_unreached_failure(recording, report);

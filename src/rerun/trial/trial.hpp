@@ -3,11 +3,14 @@
 #include <filesystem>
 #include <functional>
 
+#include "rerun/files/given_files.hpp"
 #include "rerun/replay/replay.hpp"
 #include "rerun/source/recording.hpp"
 #include "rerun/trial/report.hpp"
 
 namespace tickrec::rerun {
+
+struct PlacedFiles;
 
 // Told of each step that is reached. It may throw, to end the re-run.
 using Progress = std::function<void(Step reached, StepRange steps)>;
@@ -35,6 +38,9 @@ struct RecordedStart {
 struct Trial {
   StepRange steps;
   std::optional<Bytes> patched;  // A library to compare with the original.
+  // Its changed files, or null. With any, an empty `patched` stands for the recorded library.
+  std::shared_ptr<const GivenFiles> files;
+  std::shared_ptr<const PlacedFiles> placed_files;  // See with_files_placed().
   std::optional<CheckSource> check;
   Step first_checked;                      // With a patch, the check sees no step before it.
   std::vector<std::string> ignored_paths;  // Left out when values are compared.

@@ -11,10 +11,10 @@ std::string_view name_of(Verdict verdict) {
 }
 
 std::string_view name_of(Doubt::Kind kind) {
-  constexpr std::string_view kNames[] = {"unhashed",          "cannot_start", "unrecorded",
-                                         "unexplained_bytes", "setting",      "processor_reading",
-                                         "decoder",           "exit",         "unconfirmed",
-                                         "endless_work",      "uncovered"};
+  constexpr std::string_view kNames[] = {"unhashed",          "cannot_start",  "unrecorded",
+                                         "unexplained_bytes", "setting",       "processor_reading",
+                                         "decoder",           "exit",          "unconfirmed",
+                                         "endless_work",      "changed_files", "uncovered"};
   static_assert(std::size(kNames) == static_cast<size_t>(Doubt::Kind::kUncovered) + 1);
   return kNames[static_cast<int>(kind)];
 }

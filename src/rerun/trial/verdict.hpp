@@ -37,6 +37,7 @@ struct Doubt {
     kExit,              // A server ends with code 0, where the original does not.
     kUnconfirmed,       // The play in the patch's own room could not be finished.
     kEndlessWork,       // A server's thread does not finish its work, where the original failed.
+    kChangedFiles,      // They left state that cannot be compared, or were not used (rule 48).
     kUncovered,         // Some steps have no evidence, and nothing says why (rule 47).
   };
 

@@ -116,3 +116,18 @@ def test_a_first_difference_that_the_mark_does_not_hold_is_said_to_be_so(cluster
     browser.expect(".difference h2", "step 50")
     assert "This mark has no step 50" in "".join(browser.texts(".mark-head .banner"))
     shows_step(browser, 1200)
+
+
+@pytest.mark.parametrize("way", ["[multiple]", "[webkitdirectory]"])
+def test_changed_files_are_compared(cluster, browser, tmp_path, way):
+    (file := tmp_path / "data" / "dégâts.cfg").parent.mkdir()
+    file.write_text("10")
+    game = Workshop(tmp_path).build(world(
+        "int damage;", f'if (n == 60) std::ifstream("{file}") >> damage;', "", ["fstream"]))
+    mark = mark_in(cluster, game, 100, lead=50)
+    file.write_text("250")
+    open_mark(cluster, browser, mark)
+    browser.find(f"input{way}").send_keys(str(file if way == "[multiple]" else file.parent))
+    browser.expect(".difference", "First difference: step 60")
+    browser.expect(".difference", f"Changed file: {file}")
+    browser.expect(".difference table", "damage10250")

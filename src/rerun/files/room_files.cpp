@@ -1,0 +1,157 @@
+#include "rerun/files/room_files.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+#include <cstring>
+#include <filesystem>
+
+#include "game/io/calls.hpp"
+#include "game/io/changed_answers.hpp"
+#include "game/io/served_files.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using enum ReadingKind;
+
+constexpr size_t kMostExamples = 1000;
+
+ingame::FileStatus status_in(const Reading& reading) {
+  ingame::FileStatus status{};
+  std::memcpy(&status, reading.answer.data(), std::min(reading.answer.size(), sizeof status));
+  return status;
+}
+
+bool would_be_the_same(const Reading& reading, BytesView bytes) {
+  if (reading.error != 0) return reading.error != ENOENT;
+  if (reading.kind == kStatus) {
+    const ingame::FileStatus status = status_in(reading);
+    return S_ISLNK(status.mode) || status.size == bytes.size();
+  }
+  if (reading.kind != kBytes) return true;
+  const BytesView rest = bytes.substr(std::min<uint64_t>(reading.number, bytes.size()));
+  return reading.answer.empty() ? rest.empty() : rest.starts_with(reading.answer);
+}
+
+}  // namespace
+
+std::string_view last_part_of(std::string_view path) { return path.substr(path.rfind('/') + 1); }
+
+bool is_end_of(std::string_view end, std::string_view path) {
+  if (end.empty() || end == path) return true;
+  return !end.starts_with('/') && path.ends_with(end) && path[path.size() - end.size() - 1] == '/';
+}
+
+std::string path_within(const std::string& folder, std::string_view path) {
+  return game::plain_path((std::filesystem::path(folder) / path).native());
+}
+
+RoomFiles::RoomFiles(const GivenFiles& given) {
+  for (const GivenGroup& group : given) {
+    for (const GivenFile& file : group.files) by_name_.emplace(last_part_of(file.path), &file);
+  }
+}
+
+void RoomFiles::note(Step step, BytesView packed_readings) {
+  const std::vector<Reading> readings = unpack_readings(packed_readings);
+  for (const Reading& reading : readings) {
+    if (reading.kind == kStartFolder) working_folder_ = game::plain_path(reading.answer);
+  }
+  for (const Reading& reading : readings)
+    note_reading(step, reading.kind == kChanged ? game::unpack_changed(reading).reading : reading);
+}
+
+void RoomFiles::note_reading(Step step, const Reading& reading) {
+  const ReadingKind kind = reading.kind;
+  if (kind == kWritten && by_name_.contains(reading.path) &&
+      !game::FileChanges::is_only_named(reading.version))
+    written_names_.emplace(reading.path);
+  if (kind == kRename && by_name_.contains(last_part_of(reading.path)))
+    renames_.insert(game::plain_path(reading.path));
+  if (kind == kChangeFolder && reading.error == 0) {
+    working_folder_ = path_within(working_folder_, reading.path);
+    has_changed_folder_ = true;
+  }
+  if (reading.path.empty() || (kind != kOpen && kind != kStatus && kind != kAccess &&
+                               kind != kBytes && kind != kFolder && kind != kRemove))
+    return;
+
+  const std::string spelling = game::plain_path(reading.path);
+  const std::string path = path_within(working_folder_, spelling);
+  folders_.insert(std::filesystem::path(path).parent_path());
+  if (kind == kFolder) {
+    if (reading.error == 0) note_listing(step, path, spelling, reading.answer);
+    return;
+  }
+  if (kind == kBytes && examples_.size() < kMostExamples) examples_.insert(path);
+  if (!by_name_.contains(last_part_of(path))) return;
+  const auto [entry, is_new] = namesakes_.try_emplace(path);
+  if (is_new) entry->second.first_step = step;
+  entry->second.spellings.insert(spelling);
+  note_file(entry->second, path, reading);
+}
+
+void RoomFiles::note_file(File& file, const std::string& path, const Reading& reading) const {
+  for (auto [given, end] = by_name_.equal_range(last_part_of(path)); given != end; ++given) {
+    if (is_end_of(given->second->path, path) && !would_be_the_same(reading, given->second->bytes))
+      file.unlike.insert(given->second);
+  }
+  if (reading.error != 0) return;
+  file.was_found = true;
+  if (reading.kind == kRemove ||
+      (reading.kind == kOpen && (reading.number & O_ACCMODE) != O_RDONLY))
+    file.was_opened_to_write = true;
+  if (reading.kind == kBytes) {
+    file.was_read = true;
+    if (reading.number == file.start.size() && reading.number < kMostBytesKept)
+      file.start.append(reading.answer);
+  }
+  if (reading.kind != kStatus) return;
+  const ingame::FileStatus status = status_in(reading);
+  if (S_ISLNK(status.mode)) return;
+  file.is_plain = file.is_plain && S_ISREG(status.mode);
+  if (!file.status) file.status = status;
+  file.status->modified_unix_ns = std::max(file.status->modified_unix_ns, status.modified_unix_ns);
+}
+
+void RoomFiles::note_listing(Step step, const std::string& path, const std::string& spelling,
+                             BytesView listing) {
+  folders_.insert(path);
+  const auto [entry, is_new] = listed_.try_emplace(path);
+  Folder& folder = entry->second;
+  if (is_new) folder.first_step = step;
+  folder.spellings.insert(spelling);
+  decltype(folder.names) names;
+  BytesView one;
+  for (uint64_t at = 0; !(one = game::calls::entry_at(listing, at)).empty(); at += one.size() + 1) {
+    if (is_new || folder.names.contains(one.substr(1))) names.emplace(one.substr(1));
+  }
+  folder.names = std::move(names);
+}
+
+bool RoomFiles::was_written(const std::string& path) const {
+  const auto found = namesakes_.find(path);
+  if (found == namesakes_.end() || !written_names_.contains(last_part_of(path))) return false;
+  const auto is_renamed_to = [this](std::string_view spelling) {
+    if (spelling.starts_with('/')) spelling.remove_prefix(1);
+    return std::ranges::any_of(renames_, [&](auto& both) { return is_end_of(spelling, both); });
+  };
+  return found->second.was_opened_to_write ||
+         std::ranges::any_of(found->second.spellings, is_renamed_to);
+}
+
+std::optional<std::string> RoomFiles::twin_of(const std::string& path) const {
+  const auto found = namesakes_.find(path);
+  if (found == namesakes_.end() || !has_changed_folder_) return std::nullopt;
+  for (const std::string& spelling : found->second.spellings) {
+    if (spelling.starts_with('/')) continue;
+    for (const auto& [other, file] : namesakes_) {
+      if (other != path && file.spellings.contains(spelling)) return other;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace tickrec::rerun
