@@ -204,9 +204,39 @@ os::Duration Dealer::work_of(size_t first, size_t end) const {
   return course_[first].time_to_open + std::chrono::duration_cast<os::Duration>(steps);
 }
 
+// All plays fetch from the same holders. One that was withdrawn might have waited as long again.
+double Dealer::usual_hold_up() const {
+  double sum = 0;
+  int count = 0;
+  for (const Seat& seat : seats_) {
+    const Hand& hand = *seat.hand;
+    const bool has_opened = hand.state() == Progress::PLAYING;
+    const bool was_withdrawn = hand.state() == Progress::OPENING && hand.end() == hand.first();
+    if (hand.stands_still() || (!has_opened && !was_withdrawn)) continue;
+    sum += (has_opened ? 1 : 2) * hand.held_up();
+    ++count;
+  }
+  return sum / std::max(count, 1);
+}
+
+// Whoever waits for it, and whether or not it was itself a replacement. But if one play after
+// another stands still there, the cause is not in their workers.
+bool Dealer::is_to_be_replaced(const Hand& hand) const {
+  const auto is_as_still = [&](const Seat& other) {
+    return other.hand->stands_still() && other.hand->next() == hand.next();
+  };
+  const auto is_a_successor = [&](const Seat& other) {
+    return other.is_a_hedge && other.hand->is_wanted() && !other.hand->is_lost() &&
+           !other.hand->stands_still() && other.hand->next() == hand.next();
+  };
+  return hand.stands_still() && std::ranges::count_if(seats_, is_as_still) < kMostFailures &&
+         std::ranges::none_of(seats_, is_a_successor);
+}
+
 Dealer::Table Dealer::table() {
   const double step = time_for_a_step();
   Table table;
+  table.held_up = usual_hold_up();
   double own_cpu = 0;
   for (size_t place = 0; place < course_.size(); ++place) {
     const Segment& segment = course_[place];
@@ -234,8 +264,13 @@ Dealer::Table Dealer::table() {
     if (hand.is_wanted() && !first.can_start) hand.steer(hand.first(), {});
     if (!hand.is_wanted() || hand.is_lost()) continue;
     table.runners.push_back(hand.as_runner(opening, table.legs[hand.next()],
-                                           steps_between(hand.first(), hand.next()), step));
+                                           steps_between(hand.first(), hand.next()), step,
+                                           table.held_up));
     table.seats.push_back(&seat);
+  }
+  for (const Seat* seat : table.seats) {
+    if (is_to_be_replaced(*seat->hand))
+      table.legs[table.start_for(seat->hand->next())].may_hedge = table.has_still_play = true;
   }
   table.cpu_left += 2 * (own_cpu + table.legs[0].opening) + kSpareCpu;
   return table;
@@ -318,13 +353,13 @@ double Dealer::finish_of_a_segment(Core core) const {
   return core.wait + seconds(work_of(middle, middle + 1)) / core.speed;
 }
 
-std::vector<WorkerLoad> Dealer::best_cores(std::vector<WorkerLoad> workers, size_t most) const {
+std::vector<WorkerLoad> Dealer::best_cores(size_t most, bool may_wait) const {
   const std::set<os::Address> lost = workers_where(&Hand::is_lost);
   const std::set<os::Address> own = workers_where(&Hand::is_wanted);
   std::vector<WorkerLoad> cores;
-  for (WorkerLoad& worker : workers) {
+  for (WorkerLoad& worker : scout_.known()) {
     if (!worker.plays_segments() || lost.contains(worker.address())) continue;
-    if (waits_for_cores() && !has_a_free_core(worker) && !has_a_line(worker) &&
+    if (may_wait && !has_a_free_core(worker) && !has_a_line(worker) &&
         !own.contains(worker.address()))
       cores.push_back(worker);
     for (size_t count = 0; count < most && has_a_free_core(worker); ++count) {
@@ -347,17 +382,20 @@ void Dealer::improve(Table& now) {
   const size_t moving = std::ranges::count_if(
       now.seats, [](const Seat* seat) { return !seat->hand->stands_still(); });
   const size_t room = may_add ? most_plays - std::min(most_plays, moving) : 0;
-  std::vector<WorkerLoad> cores = best_cores(scout_.known(), room);
+  const bool may_wait = waits_for_cores() || now.has_still_play;
+  std::vector<WorkerLoad> cores = best_cores(room, may_wait);
   std::ranges::transform(cores, std::back_inserter(now.cores), core_of);
   const Plan plan = plan_for(now);
   for (size_t place = 0; place < plan.new_plays.size(); ++place) {
     const Plan::NewPlay& play = plan.new_plays[place];
     if (play.is_a_hedge && !host_.budget.take_hedge()) continue;
-    start(cores[place], play.first, play.end, Dealing::kIfSpare).is_a_hedge = play.is_a_hedge;
+    start(cores[place], play.first, play.end, may_wait ? Dealing::kOnceFree : Dealing::kIfFree)
+        .is_a_hedge = play.is_a_hedge;
   }
   steer(now, plan);
 
-  if (room > 0 && query_.urgency() == Query::PERSON) look_for_cores(now, plan.finish, room);
+  if (room > 0 && (query_.urgency() == Query::PERSON || now.has_still_play))
+    look_for_cores(now, plan.finish, room);
 }
 
 void Dealer::look_for_cores(Table& now, double finish, size_t room) {
@@ -422,6 +460,7 @@ void Dealer::steer(const Table& table, const Plan& plan) {
 
 Dealer::Seat& Dealer::start(const WorkerLoad& worker, size_t first, size_t end, Dealing dealing) {
   const bool is_an_offer = dealing != Dealing::kInLine;
+  const bool waits = is_an_offer ? dealing == Dealing::kOnceFree : waits_for_cores();
   const size_t meant_end = first == 0 ? course_.size() : end;
   size_t limit = meant_end;
   while (limit < course_.size() && course_[limit].time_to_prepare == 0s) ++limit;
@@ -431,8 +470,7 @@ Dealer::Seat& Dealer::start(const WorkerLoad& worker, size_t first, size_t end, 
                     .limit = limit,
                     .work = work_of(first, end),
                     .is_an_offer = is_an_offer,
-                    .waits_for_a_core =
-                        dealing != Dealing::kIfFree && waits_for_cores() && worker.plays_segments(),
+                    .waits_for_a_core = waits && worker.plays_segments(),
                     .age = host_.loop.now() - began_,
                     .play = job_.play ? job_.play(first, meant_end) : ""};
   log::debug("play dealt", "worker", worker.address(), "first", first, "end", end, "is_an_offer",

@@ -24,8 +24,8 @@ class Dealer {
  private:
   enum class Dealing : uint8_t {
     kInLine,
-    kIfFree,   // Or else its worker declines.
-    kIfSpare,  // The same, but a person's play may wait for a core that nobody needs.
+    kIfFree,    // Or else its worker declines.
+    kOnceFree,  // It waits for a core that nobody needs.
   };
   struct Seat {
     std::unique_ptr<Hand> hand;
@@ -38,6 +38,7 @@ class Dealer {
   // A situation, and the seat of each of its runners.
   struct Table : Situation {
     std::vector<Seat*> seats;
+    bool has_still_play = false;  // That is to be replaced.
   };
 
   void read_news(size_t play);
@@ -48,6 +49,8 @@ class Dealer {
   double time_for_a_step() const;
   uint64_t steps_between(size_t first, size_t end) const;
   os::Duration work_of(size_t first, size_t end) const;
+  double usual_hold_up() const;
+  bool is_to_be_replaced(const Hand& hand) const;
   Table table();
   std::set<os::Address> workers_where(const std::function<bool(const Hand&)>& is_so) const;
 
@@ -58,7 +61,7 @@ class Dealer {
   void look_for_cores(Table& now, double finish, size_t room);
   bool waits_for_cores() const;
   double finish_of_a_segment(Core core) const;
-  std::vector<WorkerLoad> best_cores(std::vector<WorkerLoad> workers, size_t most) const;
+  std::vector<WorkerLoad> best_cores(size_t most, bool may_wait) const;
   bool may_yet_help(const Table& table, const Hand& hand) const;
   void steer(const Table& table, const Plan& plan);
   Seat& start(const WorkerLoad& worker, size_t first, size_t end, Dealing dealing);

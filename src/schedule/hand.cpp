@@ -146,6 +146,12 @@ void Hand::note(Progress progress) {
     speed_ = (had + speed_ * kWeightOfThePast) / (wanted + kWeightOfThePast);
   if (progress_.has_cpu_us())
     still_for_ = had + denied <= took * kPartUsedIfStill ? still_for_ + took : 0;
+  if (progress_.has_cpu_us() && before.state() != Progress::PLAYING) {
+    const double opening = progress_.opening_ms() / 1000.0;
+    const double part_denied =
+        from_us(progress_.denied_us()) / std::max(seconds_run(progress_), 0.001);
+    held_up_ = std::max(opening * (1 - part_denied) - from_us(progress_.opening_cpu_us()), 0.0);
+  }
   if (took >= kWeightOfThePast) is_starved_ = denied > took * kPartDeniedIfStarved;
   speed_ = std::max(speed_, kLeastSpeed);
   reported_ = host_.loop.now();
@@ -182,7 +188,8 @@ double Hand::opening(double estimate) const {
   return cpu() + std::max({estimate - cpu(), (cpu() - estimate) / 2, estimate / kLeastPartLeft});
 }
 
-Runner Hand::as_runner(double opening, const Leg& next, uint64_t steps_before, double step) const {
+Runner Hand::as_runner(double opening, const Leg& next, uint64_t steps_before, double step,
+                       double usual_hold_up) const {
   // It is taken to have got on as before, for as long as no news is due.
   const os::Duration due_after =
       ping_wait() + host_.detector.patience(worker().address(), kTimeToReply);
@@ -192,13 +199,12 @@ Runner Hand::as_runner(double opening, const Leg& next, uint64_t steps_before, d
   if (state() == Progress::WAITING) {
     runner.has_begun = false;
     runner.opening = opening;
-    runner.lead +=
-        kPartOfWaitExpected * progress_.starts_in_ms() / 1000.0 + runner.opening / speed_;
+    runner.lead += usual_hold_up + kPartOfWaitExpected * progress_.starts_in_ms() / 1000.0 +
+                   runner.opening / speed_;
   } else if (state() == Progress::OPENING) {
     runner.opening = std::max(opening - cpu() - since * speed_, 0.0);
     // Whatever else has held it up may do so again, but may hold up another too.
-    const double held_up = (seconds_run(progress_) - cpu() - from_us(progress_.denied_us())) / 2;
-    runner.lead += runner.opening / speed_ + (progress_.has_cpu_us() ? std::max(held_up, 0.0) : 0);
+    runner.lead += runner.opening / speed_ + std::max(held_up_ / 2, usual_hold_up - held_up_);
   } else {
     // Machines differ in what they do with a second.
     const double usual = static_cast<double>(steps()) * step;

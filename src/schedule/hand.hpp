@@ -66,11 +66,14 @@ class Hand {
   // These are in seconds of processor time: of all, and of its steps alone.
   double cpu() const;
   double cpu_of_steps() const;
+  // For how long its opening has waited for something other than a core.
+  double held_up() const { return held_up_; }
   // What opening has taken or seems to take, if `estimate` was expected.
   double opening(double estimate) const;
   // `opening` is from that, `steps_before` are those of its finished segments, and `step` is the
-  // job's time for one.
-  Runner as_runner(double opening, const Leg& next, uint64_t steps_before, double step) const;
+  // job's time for one. `usual_hold_up` is that of its other plays.
+  Runner as_runner(double opening, const Leg& next, uint64_t steps_before, double step,
+                   double usual_hold_up) const;
   Played record() const;
 
  private:
@@ -91,6 +94,7 @@ class Hand {
   protocol::Progress progress_;  // Without its segments.
   double speed_;                 // Its share of a core, lately.
   bool is_starved_ = false;
+  double held_up_ = 0;
   double still_for_ = 0;  // In seconds: it has neither had a core nor wanted one.
   size_t finished_ = 0;
   std::vector<protocol::PlayedSegment> segments_;

@@ -101,7 +101,7 @@ class Planner {
     plan.new_plays.push_back({.first = first, .is_a_hedge = is_a_hedge});
     runners.push_back({.next = first,
                        .limit = situation_.legs.size(),
-                       .lead = wait + opening / speed,
+                       .lead = wait + situation_.held_up + opening / speed,
                        .opening = opening,
                        .speed = speed});
     return true;

@@ -39,6 +39,7 @@ struct Situation {
   std::vector<Leg> legs;
   std::vector<Runner> runners;
   std::vector<Core> cores;  // The best first.
+  double held_up = 0;       // A new play waits so long for others while it opens.
   double cpu_left = 0;      // No play is added if all would then need more.
 
   // The latest leg, up to this one, at which a play can start.

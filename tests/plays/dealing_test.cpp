@@ -155,6 +155,37 @@ TEST_F(Dealing, PlaysThatStandStillLeaveRoomForOthers) {
   EXPECT_LT(finish(), 6s);
 }
 
+TEST_F(Dealing, ABatchThatStandsStillIsReplacedThoughEveryCoreIsTaken) {
+  window.segments = 1;
+  start_several(4);
+  query.set_urgency(protocol::Query::BATCH);
+  std::list<schedule::Queue::Place> others;
+  for (const auto& [name, worker] : workers)
+    others.emplace_back(worker->queue, schedule::Queue::Terms{protocol::Query::BATCH, 1s});
+  begin();
+  Window stuck = window;
+  stuck.wait_to_open = 1h;
+  // So does its first replacement.
+  job.play = [&, dealt = 0](size_t first, size_t) mutable {
+    return (++dealt <= 2 ? stuck : window).play_from(first);
+  };
+  universe.run_for(5s);
+  others.clear();
+  EXPECT_LT(finish(), 15s);
+}
+
+TEST_F(Dealing, NoHedgeIsTriedThatWouldWaitForTheSameSlowHolders) {
+  window.segments = 1;
+  window.steps_in_a_segment = 2000;
+  window.wait_to_open = 3s;
+  start("slow", 0.6);
+  begin();
+  universe.run_for(3300ms);
+  start_several(20);
+  EXPECT_LT(finish(), 10s);
+  EXPECT_EQ(outcome.value()->plays.size(), 1);
+}
+
 class DealingWithAFaultIn : public Dealing, public testing::WithParamInterface<size_t> {
  protected:
   const std::string& victim() {

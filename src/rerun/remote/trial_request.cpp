@@ -1,5 +1,7 @@
 #include "rerun/remote/trial_request.hpp"
 
+#include <ranges>
+
 #include "rerun/remote/search.hpp"
 #include "rerun/remote/summary.hpp"
 #include "rerun/trial/batch.hpp"
@@ -78,9 +80,13 @@ std::optional<PlayedPiece> play_piece(Recording& recording, Trial trial, bool fo
 TrialRequest request_for(const ClusterRecording& recording, const Trial& trial) {
   TrialRequest request = request_for(recording.session(), trial);
   if (recording.mark() != nullptr) {
-    // In one order, so that two callers' requests are equal whichever holder answered first.
+    // In one order, so that two callers' requests are equal whichever holder answered first. But
+    // the one that has the split points stays in front, where a worker looks for it.
     protocol::LocateMark::Reply located = recording.located();
-    std::ranges::sort(*located.mutable_holders(), {}, &protocol::RecorderInfo::address);
+    const bool has_splits =
+        std::ranges::count(located.holds(), format::Hold::SPLITS, &format::Hold::purpose) > 0;
+    std::ranges::sort(*located.mutable_holders() | std::views::drop(has_splits ? 1 : 0), {},
+                      &protocol::RecorderInfo::address);
     located.clear_provisional();  // The caller sees to that.
     request.set_located_mark(located.SerializeAsString());
   }
