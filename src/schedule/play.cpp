@@ -36,6 +36,17 @@ void Play::read_meter() {
   denied_ = std::max(denied_, usage.denied);
 }
 
+bool Play::uses_core() {
+  constexpr os::Duration kLeastTime = std::chrono::milliseconds(200);
+  constexpr int kLeastPart = 10;
+  const os::Duration time = loop_.now() - std::max(sampled_, started_.value_or(loop_.now()));
+  if (!meter_ || time < kLeastTime) return uses_core_;
+  read_meter();
+  sampled_ = loop_.now();
+  const os::Duration before = std::exchange(ready_for_, *cpu_ + denied_);
+  return uses_core_ = ready_for_ - before >= time / kLeastPart;
+}
+
 Progress::State Play::state() const {
   if (!started_) return Progress::WAITING;
   return opened_ ? Progress::PLAYING : Progress::OPENING;

@@ -34,6 +34,8 @@ class Play {
   friend class Station;
   void note_start();
   void read_meter();
+  // False if it has lately stood still, or waited for its holders.
+  bool uses_core();
   protocol::Progress::State state() const;
   protocol::Progress progress(size_t left_out);
 
@@ -47,6 +49,10 @@ class Play {
   os::Duration denied_{};
   std::optional<os::Duration> cpu_;
   os::Duration opening_cpu_{};
+  // As uses_core() last found them.
+  os::Time sampled_ = os::Time::min();
+  os::Duration ready_for_{};
+  bool uses_core_ = true;
   os::Signal changed_;
 };
 

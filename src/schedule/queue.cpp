@@ -37,8 +37,9 @@ Queue::Place::~Place() {
 }
 
 os::Task<> Queue::Place::await_turn() {
-  // One that is running may become long meanwhile.
-  while (must_wait()) co_await queue_.changed_.wait_for(std::chrono::seconds(1));
+  // One that is running may become long meanwhile, or leave its core unused.
+  const std::chrono::milliseconds pause(entry_->terms.cores > 0 ? 250 : 1000);
+  while (must_wait()) co_await queue_.changed_.wait_for(pause);
   entry_->started = queue_.loop_.now();
   ++queue_.starts_;
   for (Entry& other : queue_.entries_) {
@@ -50,6 +51,10 @@ os::Task<> Queue::Place::await_turn() {
 bool Queue::Place::must_wait() const { return !entry_->started && !queue_.may_start(*entry_); }
 
 void Queue::Place::set_work(os::Duration work) { entry_->terms.work = work; }
+
+void Queue::Place::set_forsaken(bool is_forsaken) {
+  if (std::exchange(entry_->is_forsaken, is_forsaken) != is_forsaken) queue_.arrange();
+}
 
 WorkerLoad Queue::Place::rivals(double spare_cores) const {
   bool is_ahead = true;
@@ -73,8 +78,8 @@ void Queue::arrange() {
   for (Entry& entry : entries_)
     entry.round = entry.started ? 0 : ++waiting[{entry.terms.urgency, entry.terms.token}];
   entries_.sort([](const Entry& one, const Entry& other) {
-    return std::tie(one.terms.urgency, one.round, one.token_served) <
-           std::tie(other.terms.urgency, other.round, other.token_served);
+    return std::tie(one.terms.urgency, one.is_forsaken, one.round, one.token_served) <
+           std::tie(other.terms.urgency, other.is_forsaken, other.round, other.token_served);
   });
   changed_.notify();
 }
@@ -91,28 +96,40 @@ os::Duration Queue::work_left(const Entry& entry, double spare_cores) const {
   return std::max(entry.terms.work - done, (done - entry.terms.work) / 2);
 }
 
-bool Queue::has_own_core(const Entry& entry) const {
-  unsigned ahead = 0;
-  for (auto other = entries_.begin(); &*other != &entry; ++other) {
-    if (entry.terms.is_an_offer ||
-        work_left(*other, entry.terms.cores) < kMuchLonger * entry.terms.work)
-      ++ahead;
-  }
-  return ahead < whole_cores(entry.terms.cores);
+bool Queue::has_own_core(const Entry& entry, const std::vector<const Entry*>& ahead) const {
+  const auto takes_core = [&](const Entry* other) {
+    if (other->started && other->terms.uses_core && !other->terms.uses_core()) return false;
+    if (entry.terms.is_an_offer) return true;
+    return (is_long(entry) || !is_long(*other)) &&
+           work_left(*other, entry.terms.cores) < kMuchLonger * entry.terms.work;
+  };
+  return entry.terms.cores == 0 ||
+         std::ranges::count_if(ahead, takes_core) < whole_cores(entry.terms.cores);
 }
 
-bool Queue::may_start(const Entry& entry) const {
-  if (entry.terms.cores > 0 && !has_own_core(entry)) return false;
-  unsigned ahead = 0;
+bool Queue::has_slot(const Entry& entry, const std::vector<const Entry*>& ahead) const {
+  if (entry.terms.urgency != protocol::Query::PERSON || is_long(entry))
+    return ahead.size() < slots_;
   unsigned short_ahead = 0;
   unsigned long_running = 0;
-  for (auto other = entries_.begin(); &*other != &entry; ++other, ++ahead) {
-    TICKREC_ASSERT(other->terms.urgency <= entry.terms.urgency);  // Rule 34.
+  for (const Entry* other : ahead) {
     short_ahead += is_long(*other) ? 0 : 1;
     long_running += is_long(*other) && other->started ? 1 : 0;
   }
-  if (entry.terms.urgency != protocol::Query::PERSON || is_long(entry)) return ahead < slots_;
   return short_ahead < slots_ && short_ahead + long_running < 2 * slots_;
+}
+
+// One that cannot start holds up nobody, or a short job would wait for whatever that waits for.
+bool Queue::may_start(const Entry& entry) const {
+  std::vector<const Entry*> ahead;
+  for (const Entry& other : entries_) {
+    TICKREC_ASSERT(other.terms.urgency <= entry.terms.urgency);  // Rule 34.
+    const bool runs = other.started ||
+                      (!other.is_forsaken && has_slot(other, ahead) && has_own_core(other, ahead));
+    if (&other == &entry) return runs;
+    if (runs) ahead.push_back(&other);
+  }
+  return false;
 }
 
 unsigned Queue::running() const {
@@ -130,7 +147,8 @@ WorkerLoad Queue::load_of(const std::function<bool(const Entry&)>& counts,
   load.set_slots(slots_);
   load.set_spare_cores(static_cast<float>(spare_cores));
   for (const Entry& entry : entries_) {
-    if (counts(entry)) add_job(load, work_left(entry, spare_cores));
+    if (counts(entry) && (entry.started || !entry.is_forsaken))
+      add_job(load, work_left(entry, spare_cores));
   }
   return load;
 }

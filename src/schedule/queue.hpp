@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 
 #include "os/signal.hpp"
@@ -33,6 +34,7 @@ class Queue {
     os::Duration age{};
     double cores = 0;  // If not 0, it waits until one of so many is its own.
     bool is_an_offer = false;
+    std::function<bool()> uses_core;  // Lately, once it runs. Null means that it does.
   };
 
   // A job's place in the line, and then its slot.
@@ -46,6 +48,8 @@ class Queue {
     os::Task<> await_turn();
     bool must_wait() const;
     void set_work(os::Duration work);
+    // Its caller seems to have gone. It then does not start, and holds up nobody as urgent.
+    void set_forsaken(bool is_forsaken);
     // The jobs that go before it, or share its cores.
     WorkerLoad rivals(double spare_cores) const;
 
@@ -70,12 +74,14 @@ class Queue {
     os::Time since;
     std::optional<os::Time> started;
     uint64_t token_served = 0;  // The number of its token's latest start.
-    size_t round = 0;           // How many of its token's jobs wait before it.
+    bool is_forsaken = false;
+    size_t round = 0;  // How many of its token's jobs wait before it.
   };
   void arrange();
   bool is_long(const Entry& entry) const;
   os::Duration work_left(const Entry& entry, double spare_cores) const;
-  bool has_own_core(const Entry& entry) const;
+  bool has_own_core(const Entry& entry, const std::vector<const Entry*>& ahead) const;
+  bool has_slot(const Entry& entry, const std::vector<const Entry*>& ahead) const;
   bool may_start(const Entry& entry) const;
   WorkerLoad load_of(const std::function<bool(const Entry&)>& counts, double spare_cores) const;
 

@@ -85,6 +85,17 @@ TEST_F(QueueTest, AJobThatWantsACoreOfItsOwnSharesOnlyWithAMuchLongerOne) {
   EXPECT_FALSE(Queue::Place(two_slots, {Query::PERSON, 2s}).must_wait());
 }
 
+TEST_F(QueueTest, AShortJobDoesNotWaitBehindOneThatWaitsForALongerOne) {
+  Queue two_slots{process.host().loop, 2};
+  const auto terms = [](os::Duration work) {
+    return Queue::Terms{.urgency = Query::PERSON, .work = work, .cores = 1};
+  };
+  const Queue::Place first(two_slots, terms(7s));
+  const Queue::Place second(two_slots, terms(2500ms));
+  EXPECT_TRUE(second.must_wait());
+  EXPECT_FALSE(Queue::Place(two_slots, terms(1s)).must_wait());
+}
+
 TEST_F(QueueTest, TokensTakeTurnsAndEachOnesOldestGoesFirst) {
   for (const char* name : {"ci 1", "ci 2", "ci 3"})
     tasks.spawn(hold(*this, name, {Query::BATCH, 10s, "ci"}));

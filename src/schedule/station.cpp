@@ -10,6 +10,8 @@ using protocol::Query;
 using protocol::StillWaiting;
 
 constexpr os::Duration kLongestFollow = 1s;
+// A command that was interrupted says nothing more. One that is only slow must lose no work.
+constexpr int kSecondsUntilForsaken = 2;
 
 }  // namespace
 
@@ -22,6 +24,7 @@ struct Station::Job {
   Play play;
   std::optional<Queue::Place> place;
   unsigned askers = 0;
+  unsigned silent_askers = 0;
   std::optional<os::Outcome<Reply>> outcome;
 };
 
@@ -34,6 +37,13 @@ struct Station::Asker {
   // Counted as they pass here, since a worker that was frozen has yet to read its pings.
   int silent_seconds = 0;
 
+  bool counts_as_silent = false;
+
+  void count_as_silent(bool is_silent) {
+    if (std::exchange(counts_as_silent, is_silent) != is_silent)
+      is_silent ? ++job->silent_askers : --job->silent_askers;
+    if (job->place) job->place->set_forsaken(job->askers > 0 && job->silent_askers == job->askers);
+  }
   bool has_enough() const { return job->play.segments_.size() >= wanted_segments; }
 };
 
@@ -103,6 +113,7 @@ std::shared_ptr<Station::Job> Station::start(const protocol::Caller& caller, Que
     terms.is_an_offer = query.is_an_offer();
   }
   auto job = std::make_shared<Job>(loop_, std::move(query), std::move(digest));
+  terms.uses_core = std::bind_front(&Play::uses_core, &job->play);
   if (!job->place.emplace(queue_, std::move(terms)).must_wait()) job->play.note_start();
   if (!job->digest.empty()) jobs_[job->digest] = job;
   tasks_.spawn(supervise(job));
@@ -112,15 +123,17 @@ std::shared_ptr<Station::Job> Station::start(const protocol::Caller& caller, Que
 os::Task<Station::Reply> Station::await_answer(std::shared_ptr<Asker> asker, os::Time gives_up) {
   Job& job = *asker->job;
   ++job.askers;
+  asker->count_as_silent(false);
   for (os::Time second = loop_.now() + 1s; !job.outcome && !asker->has_enough() &&
                                            loop_.now() < gives_up &&
                                            asker->silent_seconds < kCallerSilenceSeconds;) {
     co_await job.play.changed_.wait_until(std::min(gives_up, second));
     if (loop_.now() < second) continue;
     second = loop_.now() + 1s;
-    if (asker->pings) ++asker->silent_seconds;
+    if (asker->pings) asker->count_as_silent(++asker->silent_seconds >= kSecondsUntilForsaken);
   }
   if (--job.askers == 0) close(job);
+  asker->count_as_silent(false);
   if (!job.outcome && !asker->has_enough()) fail(Cause::kUnavailable, "{}", kQueryDropped);
   const bool is_cut = !job.outcome || (!*job.outcome && asker->has_enough());
   Reply reply = is_cut ? Reply() : **job.outcome;
@@ -143,6 +156,7 @@ os::Task<StillWaiting::Reply> Station::follow(StillWaiting waiting) {
     const std::shared_ptr<Job> job = asker->job;
     Play& play = job->play;
     asker->silent_seconds = 0;
+    asker->count_as_silent(false);
     asker->known_segments = std::max<size_t>(asker->known_segments, waiting.known_segments());
     if (waiting.revision() > asker->revision) {
       asker->revision = waiting.revision();

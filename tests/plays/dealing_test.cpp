@@ -186,6 +186,45 @@ TEST_F(Dealing, NoHedgeIsTriedThatWouldWaitForTheSameSlowHolders) {
   EXPECT_EQ(outcome.value()->plays.size(), 1);
 }
 
+class DealingBesideAnother : public Dealing {
+ protected:
+  void begin_other(const Window& its_window) {
+    other_job = its_window.job(other.host().loop, os::kNever);
+    other_job.most_plays = 1;
+    others_asking.spawn(deal_other());
+    universe.run_for(300ms);
+  }
+  os::Task<> deal_other() { co_await os::attempt(others_scheduler.deal(query, other_job, choice)); }
+
+  sim::Process other{universe, "other"};
+  schedule::Scheduler others_scheduler{other.host()};
+  schedule::Job other_job;
+  os::Scope others_asking{other.host().loop};
+};
+
+TEST_F(DealingBesideAnother, APlayThatLeavesItsCoreUnusedHoldsUpNobody) {
+  start("only");
+  Window stuck = window;
+  stuck.wait_to_open = 1h;
+  begin_other(stuck);
+  begin();
+  universe.run_for(1s);
+  EXPECT_EQ(starters.size(), 1);
+}
+
+TEST_F(DealingBesideAnother, ThePlaysOfACallerThatHasGoneStandAside) {
+  start("only");
+  query.set_is_cold(true);  // Or they would share one play.
+  window.steps_in_a_segment = 900;
+  for (int count = 0; count < 5; ++count) begin_other(window);
+  other.pause();
+  starters.clear();
+  begin();
+  universe.run_for(3s);
+  EXPECT_EQ(starters.size(), 1);
+  EXPECT_EQ(workers.at("only")->queue.running(), 2);
+}
+
 class DealingWithAFaultIn : public Dealing, public testing::WithParamInterface<size_t> {
  protected:
   const std::string& victim() {
