@@ -18,7 +18,7 @@ std::map<std::string, uint64_t> departures_in(std::string_view log) {
 
 void count_departures(Run& run, const Rooms& rooms, const std::set<Machine>& struck) {
   std::set<std::string> excused;
-  for (const Machine machine : struck) excused.insert(run.addresses({machine}, Port::kRecorder));
+  for (const Machine machine : struck) excused.insert(run.layout.address(machine, Port::kRecorder));
   std::set<std::filesystem::path> logs;  // A rank's rooms share one.
   for (const auto& room : rooms.all()) logs.insert(room->log());
   for (const std::filesystem::path& log : logs) {

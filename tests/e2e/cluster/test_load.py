@@ -109,6 +109,12 @@ def test_every_gate_holds_through_every_kind_of_event(driver, losses):
     assert sum(report["ack_ms" + c]["count"] for c in classes) == report["presses"] - apart
 
 
+def test_rooms_that_leave_a_crashed_recorder_have_not_left_a_healthy_one(driver):
+    crash = event(at_s=6, kind="crash", target="new_mark_holder", for_s=20)
+    report = driver.run(tiny(duration_s=20, cluster="machines = 6\nrecorders = 6", more=crash))
+    assert report["left"]["struck"] >= 1
+
+
 def test_repair_is_not_asked_of_presses_that_die_with_their_rooms_and_holders(driver):
     faults = (event(at_s=2, kind="pause", target="any_recorder", for_s=7)
               + event(at_s=8, kind="destroy", target="any_recorder", count=2, for_s=1))
