@@ -7,9 +7,9 @@ Kind: wrong answer. State: fixed.
 
 **Cause.** A look-up stopped once registrars had named three holders, and surveyed only if the log had a gap. Screenshots have one copy, and nothing shows that one is lacking. A registrar that has restarted may not know its holder.
 
-**Fix.** Registrars are a hint, so no answer that claims every piece may rest on them. A command that wants every piece asks every recorder, and counts the silent ones, as it always did in a small fleet. That covers `clients`, `export` and copies of a session.
-A gateway's index would be cheaper, but it may lack the last seconds' holders.
+**Fix.** Registrars are a hint, so no answer that claims every piece may rest on them. A command that wants every piece also asks a gateway, which has every recorder's own reports, and knows who is silent. That covers `clients`, `export` and copies of a session.
+With no gateway it asks every recorder, and counts the silent ones, as it does in a small fleet.
 
-**Cost.** One call to each recorder for such a command. Re-runs do not pay it.
+The first fix always asked every recorder, since a gateway may lack the last seconds' holders. But 5,000 such commands on 1,000 machines are five million calls. The registrars have those seconds: they lose news when they restart, and by then a gateway has it.
 
-**Test.** `LookUps.EveryPieceIsFoundThoughTheRegistrarsLackItsOnlyHolder`.
+**Test.** `EveryPiece.IsFoundThoughTheRegistrarsLackItsOnlyHolder`.

@@ -280,6 +280,8 @@ os::Task<Find::Reply> Gateway::ask(Caller caller, Find request) {
   co_await admit(caller, kReaders, "read marks");
   Find::Reply reply;
   *reply.mutable_findings() = co_await locator_.find_in_catalogue(request.subject());
+  if (const auto& found = reply.findings().matches(); found.size() == 1 && is_session(found[0]))
+    reply.set_unheard(locator_.unheard_of(SessionId(found[0].id())));
   co_return reply;
 }
 

@@ -142,7 +142,8 @@ os::Task<LocateMark::Reply> Directory::ask_recorders(LocateMark request, OnFound
 
 os::Task<LocateSteps::Reply> Directory::ask_recorders(LocateSteps request) {
   Findings found = co_await find_one(subject_of(request.session(), Subject::SESSION));
-  co_return co_await look_up_steps(seeds_, std::move(found), request, Locating::kCommand);
+  co_return co_await look_up_steps(seeds_, std::move(found), request, Locating::kCommand,
+                                   &gateways_);
 }
 
 os::Task<bool> Directory::recorders_name_session(std::string id) {

@@ -22,6 +22,8 @@ constexpr os::Duration kStragglerTimeForEveryPiece = 1s;
 constexpr uint64_t kSecondsInFlight = 5;
 constexpr os::Duration kLongestFlight = 2500ms;
 constexpr os::Duration kFlightPoll = 100ms;
+// A gateway that is only busy must not cause a survey (rule 39).
+constexpr os::Duration kTimeForGateway = 5s;
 
 // What one round of questions to a session's recorders adds up to.
 class Listing {
@@ -112,10 +114,24 @@ os::Task<Listing> ask_recorders(os::Host& host, const Match& session, const Loca
   co_return listing;
 }
 
+// Adds the recorders that have reported the session, and says how many more may have some of it.
+// Those of the last seconds are left to the registrars, whose news is that fresh.
+os::Task<std::optional<unsigned>> add_reported(Gateways* gateways, Findings& found) {
+  if (gateways == nullptr || is_survey(found)) co_return std::nullopt;
+  Find question;
+  *question.mutable_subject() = subject_of(to_hex(found.matches(0).id()), Subject::SESSION);
+  auto known = co_await os::attempt(gateways->call(question, kTimeForGateway));
+  if (!known || !known->has_unheard()) co_return std::nullopt;
+  Findings reported;
+  *reported.mutable_matches() = known->findings().matches();
+  merge(found, reported);
+  co_return known->unheard();
+}
+
 }  // namespace
 
 os::Task<LocateSteps::Reply> look_up_steps(Seeds& seeds, Findings found, LocateSteps request,
-                                           Locating caller) {
+                                           Locating caller, Gateways* gateways) {
   const os::Lane lane = lane_of(caller);
   TICKREC_ASSERT(found.matches_size() == 1);
   if (request.steps().first() > request.steps().last())
@@ -124,7 +140,9 @@ os::Task<LocateSteps::Reply> look_up_steps(Seeds& seeds, Findings found, LocateS
   const SessionId id(found.matches(0).id());
   // What clients sent has one copy, and nothing shows that it is lacking. So the registrars' word,
   // which may leave any holder out, will not do. A gateway goes by the recorders' own reports.
-  const bool asks_everybody = request.every_piece() && caller == Locating::kCommand;
+  std::optional<unsigned> unheard;
+  if (request.every_piece()) unheard = co_await add_reported(gateways, found);
+  const bool asks_everybody = request.every_piece() && caller == Locating::kCommand && !unheard;
   if (asks_everybody && !is_survey(found)) {
     auto all =
         co_await os::attempt(seeds.survey(subject_of(id.hex(), Subject::SESSION), kSurveyInDoubt));
@@ -139,6 +157,11 @@ os::Task<LocateSteps::Reply> look_up_steps(Seeds& seeds, Findings found, LocateS
   // A survey names no holder that is silent. A gateway knows which of the silent are holders.
   if (asks_everybody)
     listing.reply.set_silent_holders(listing.reply.silent_holders() + found.silent());
+  if (unheard) {
+    listing.reply.set_silent_holders(std::max(listing.reply.silent_holders(), *unheard));
+    if (listing.reply.has_session() && !listing.may_be_in_flight())
+      co_return std::move(listing.reply);
+  }
   // Steps that should have come by now may have gone to a recorder that the room has moved to.
   if (listing.is_whole() || (listing.has_all_that_ran() && !listing.may_be_in_flight()))
     co_return std::move(listing.reply);

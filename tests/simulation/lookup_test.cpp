@@ -54,7 +54,11 @@ TEST_P(LoneSeed, NorDoSeedsThatReachAllButTheHolders) {
   expect_it_to_open();
 }
 
-TEST_F(LookUps, EveryPieceIsFoundThoughTheRegistrarsLackItsOnlyHolder) {
+struct EveryPiece : LookUps, testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(WithAGatewayOrNone, EveryPiece, testing::Bool());
+
+TEST_P(EveryPiece, IsFoundThoughTheRegistrarsLackItsOnlyHolder) {
+  const bool has_gateway = GetParam();
   start({.recorder_machines = 48});
   protocol::Store store;
   *store.mutable_session() = gateway::testing::fake_session(random());
@@ -70,9 +74,11 @@ TEST_F(LookUps, EveryPieceIsFoundThoughTheRegistrarsLackItsOnlyHolder) {
   add(format::Piece::SCREENSHOT, {});
   ask(addresses[3], store);
   universe.run_for(5s);
-  gateway().process.reset();
+  if (!has_gateway) gateway().process.reset();
   universe.wires.meddle = [&](const sim::Wires::Request& call, Bytes& frame) {
-    if (!protocol::request_in<protocol::Find>(call.payload)) return;
+    if (call.to == studio->gateway_addresses[0] ||
+        !protocol::request_in<protocol::Find>(call.payload))
+      return;
     protocol::Find::Reply partial;
     protocol::Match& match = *partial.mutable_findings()->add_matches();
     match.set_id(store.session().id());
@@ -80,8 +86,8 @@ TEST_F(LookUps, EveryPieceIsFoundThoughTheRegistrarsLackItsOnlyHolder) {
     frame = protocol::detail::encode_reply(partial);
   };
   const auto list = [&] {
-    protocol::Gateways none(desk.host(), {});
-    protocol::Directory directory(desk.host(), none, settings);
+    protocol::Gateways gateways(desk.host(), studio->gateway_addresses);
+    protocol::Directory directory(desk.host(), gateways, settings);
     protocol::LocateSteps request;
     request.set_session(to_hex(store.session().id()));
     request.set_every_piece(true);
@@ -92,6 +98,9 @@ TEST_F(LookUps, EveryPieceIsFoundThoughTheRegistrarsLackItsOnlyHolder) {
   EXPECT_EQ(whole.silent_holders(), 0U);
   studio->node_at(addresses[3]).process.reset();
   EXPECT_GT(list().silent_holders(), 0U);
+  universe.run_for(10s);
+  EXPECT_GT(list().silent_holders(), 0U);
+  EXPECT_EQ(surveys(), has_gateway ? 0U : 3U);
 }
 
 TEST_F(LookUps, SlowHoldersAreWaitedForAndNobodyIsSurveyed) {

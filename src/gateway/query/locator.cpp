@@ -207,6 +207,19 @@ os::Task<LocateMark::Reply> Locator::locate(LocateMark request) {
   }
 }
 
+// Nothing is known of what a recorder has until it has listed it, and the session may have moved to
+// others since they fell silent.
+unsigned Locator::unheard_of(const SessionId& session, os::Time began,
+                             const std::set<os::Address>& asked) const {
+  const unsigned unheard = std::ranges::count_if(index_.fleet().all(), [&](const auto& entry) {
+    const Recorder& recorder = entry.second;
+    if (!recorder.sessions.contains(session)) return !recorder.listed;
+    return !recorder.up() ||
+           (recorder.up_since >= began && !asked.contains(recorder.info.address()));
+  });
+  return std::max(unheard, readiness_.could_hide_steps());
+}
+
 os::Task<LocateSteps::Reply> Locator::locate(LocateSteps request) {
   protocol::Seeds seeds = any_recorders();
   Findings found = co_await find(seeds, protocol::subject_of(request.session(), Subject::SESSION));
@@ -216,18 +229,9 @@ os::Task<LocateSteps::Reply> Locator::locate(LocateSteps request) {
   LocateSteps::Reply reply =
       co_await protocol::look_up_steps(seeds, std::move(found), request, Locating::kGateway);
 
-  // Nothing is known of what a recorder has until it has listed it, and the session may have moved
-  // to others since they fell silent. That matters even if all is here, as a piece may prove
-  // rotten. One that came up during the look-up may not have been asked.
+  // That matters even if all is here, as a piece may prove rotten.
   for (const protocol::RecorderInfo& holder : reply.holders()) asked.insert(holder.address());
-  const unsigned unheard = std::ranges::count_if(index_.fleet().all(), [&](const auto& entry) {
-    const Recorder& recorder = entry.second;
-    if (!recorder.sessions.contains(id)) return !recorder.listed;
-    return !recorder.up() ||
-           (recorder.up_since >= began && !asked.contains(recorder.info.address()));
-  });
-  reply.set_silent_holders(
-      std::max({reply.silent_holders(), unheard, readiness_.could_hide_steps()}));
+  reply.set_silent_holders(std::max(reply.silent_holders(), unheard_of(id, began, asked)));
   // The room's report may have been evicted.
   const KnownSession* session = index_.sessions().find(id);
   if (session != nullptr && session->report.has_log() &&

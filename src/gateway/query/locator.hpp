@@ -27,6 +27,10 @@ class Locator {
 
   os::Task<protocol::LocateMark::Reply> locate(protocol::LocateMark request);
   os::Task<protocol::LocateSteps::Reply> locate(protocol::LocateSteps request);
+  // How many recorders may have some of it and cannot say. One that has come up since `began`
+  // counts too, unless it was `asked`.
+  unsigned unheard_of(const SessionId& session, os::Time began = os::kNever,
+                      const std::set<os::Address>& asked = {}) const;
 
  private:
   protocol::Seeds any_recorders() const;
