@@ -4,7 +4,7 @@
 
 #include "rerun/remote/trial_request.hpp"
 #include "rerun/sweep/sweep.hpp"
-#include "schedule/scheduler.hpp"
+#include "schedule/crew.hpp"
 
 namespace tickrec::rerun {
 
@@ -38,27 +38,15 @@ class Searchers {
   const Work& work() const { return work_; }
 
  private:
-  struct Job {
-    SweepPiece piece;
-    unsigned failures = 0;
-    std::optional<SearchedPiece> answer;
-    Error error{Cause::kUnavailable, "no worker is up"};  // The last.
-  };
-
   TrialRequest request_of(const SweepPiece& piece) const;
-  os::Task<> look_for_workers(os::Duration patience);
-  os::Task<> search_on_workers(std::vector<Job>& jobs);
-  os::Task<SearchedPiece> ask_a_worker(SweepPiece piece);
-  void search_here(const std::vector<Job*>& jobs);
-  void finish(Job& job, SearchedPiece answer, uint64_t& count);
+  SearchedPiece read_answer(const schedule::Dealt& dealt);
+  SearchedPiece search_here(const SweepPiece& piece, const Cluster& cluster) const;
+  void note_end(const SearchedPiece& answer, uint64_t& count);
 
   os::RealHost& real_;
   const protocol::Settings& settings_;
   const Options options_;
-  schedule::Scheduler scheduler_;
-  std::vector<protocol::WorkerLoad> workers_;  // Those that answered at the last look.
-  os::Time last_look_;
-  std::string trouble_ = "no worker is up";
+  schedule::Crew crew_;
   std::mutex finishing_;
   Work work_;
 };
