@@ -95,6 +95,7 @@ LaterSegments::LaterSegments(Recording& recording, Replay& replay, const ReplayO
       options_{.player = options.player,
                .watch = options.watch,
                .drawn = options.drawn,
+               .hashes_parts_anew = options.hashes_parts_anew,
                .later_parts_watcher = options.later_parts_watcher},
       most_at_once_(segments_at_once(known_.file->view().size())),
       log_cursor_(replay.log_cursor()),

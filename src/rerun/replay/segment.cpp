@@ -82,6 +82,7 @@ void Segment::play(const format::SessionInfo& session, Start start, const Replay
       for (const std::span<char> edit : replay.player().world().edits())
         step.lines.append(edit.data(), edit.size());
     }
+    if (options.hashes_parts_anew && replay.at_end()) replay.require_true_hash();
     if (!keep(std::move(step))) return;
   }
 }

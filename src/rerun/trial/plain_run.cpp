@@ -53,14 +53,16 @@ std::optional<Report> run(Recording& recording, const Trial& trial, StageTimes& 
   const bool is_quick = way == Way::kQuick, watch = trial.check.has_value();
   const Restoring on_demand = trial.jobs > 1 ? Restoring::kOnDemand : Restoring::kOnOneCore;
   Runner original(trial);
-  original.replay.emplace(
-      recording, trial.steps,
-      ReplayOptions{.player = trial.player,
-                    .watch = watch,
-                    .play_first_step = watch,
-                    .joints = trial.joints,
-                    .uses_spare_cores = is_quick && trial.jobs > 1,
-                    .restoring = is_quick && !watch ? on_demand : Restoring::kWhole});
+  original.replay.emplace(recording, trial.steps,
+                          ReplayOptions{.player = trial.player,
+                                        .watch = watch,
+                                        .play_first_step = watch,
+                                        .joints = trial.joints,
+                                        .uses_spare_cores = is_quick && trial.jobs > 1,
+                                        .hashes_parts_anew = trial.hash_from_scratch,
+                                        .restoring = is_quick && !watch && !trial.hash_from_scratch
+                                                         ? on_demand
+                                                         : Restoring::kWhole});
   const bool took_short_cut = original.replay->is_paged() || original.replay->is_segmented();
   Report report = finish(recording, original, stage_times);
   if (took_short_cut && report.verdict() == Verdict::kDiverged) return std::nullopt;
@@ -88,9 +90,7 @@ std::optional<Report> run_new_engine(Recording& recording, const Trial& trial,
 Report run_restored(Recording& recording, const Trial& trial, StageTimes& stage_times) {
   if (trial.hash_from_scratch && !trial.follows_another) recording.want_stored_bytes();
   try {
-    if (!trial.hash_from_scratch) {
-      if (auto report = run(recording, trial, stage_times, Way::kQuick)) return *std::move(report);
-    }
+    if (auto report = run(recording, trial, stage_times, Way::kQuick)) return *std::move(report);
   } catch (const Pager::Failed&) {
     stage_times.end("restore");
   }

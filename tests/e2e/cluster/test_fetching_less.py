@@ -91,6 +91,12 @@ def test_a_window_is_played_in_parts_that_follow_it_into_a_file_and_back(make_cl
         part = mark, "--from", step, "--to", step + 20
         wait_until(lambda: rerun(cluster, room, *part)["checkpoint_step"] == step, "it is used")
 
+    def hashed_anew():
+        report = rerun(cluster, room, mark, "--full-hash")
+        assert report["full_hash"] == report["hashes"][-1]
+        return report["split_steps"] == splits
+    wait_until(hashed_anew, "--full-hash is split too")
+
     def exported_splits():
         cluster.tickrec("export", mark, "-o", file)
         return rerun(cluster, room, file)["split_steps"]
