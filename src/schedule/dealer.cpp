@@ -399,7 +399,9 @@ void Dealer::improve(Table& now) {
 }
 
 void Dealer::look_for_cores(Table& now, double finish, size_t room) {
-  std::vector<WorkerLoad> prospects = scout_.prospects(workers_where(&Hand::is_wanted));
+  const size_t unfinished = std::ranges::count(now.legs, false, &Leg::is_finished);
+  const size_t wanted = std::min(room, unfinished - std::min(unfinished, now.runners.size()));
+  std::vector<WorkerLoad> prospects = scout_.prospects(workers_where(&Hand::is_wanted), wanted);
   if (prospects.empty()) return;
   // The time until more plays can start is used to find them cores.
   if (awaits_starts_) {

@@ -134,7 +134,7 @@ os::Task<> Scout::probe_again(std::vector<WorkerLoad> workers) {
   changed_.notify();
 }
 
-std::vector<WorkerLoad> Scout::prospects(const std::set<os::Address>& busy) {
+std::vector<WorkerLoad> Scout::prospects(const std::set<os::Address>& busy, size_t wanted) {
   const os::Time now = host_.loop.now();
   if (is_searching_ || now < next_look_) return {};
   if (now >= list_expires_) read_list();
@@ -158,7 +158,11 @@ std::vector<WorkerLoad> Scout::prospects(const std::set<os::Address>& busy) {
   std::ranges::stable_sort(workers, {}, [&](const WorkerLoad& worker) {
     return std::pair((cores_of(worker) >= quick) == (taken > 0), last_asked(worker));
   });
-  if (workers.size() > kProbesInALook) workers.resize(kProbesInALook);
+  // Only while most that it has asked were free, since a full fleet gains nothing by more probes.
+  const size_t free = std::ranges::count_if(news_, has_a_free_core, &News::load);
+  const size_t most =
+      2 * free >= news_.size() ? std::clamp(wanted, kProbesInALook, kProbes) : kProbesInALook;
+  if (workers.size() > most) workers.resize(most);
   return workers;
 }
 

@@ -31,8 +31,8 @@ class Scout {
   // Others have filled that worker since its probe, and so probably the rest: it asks those again.
   void refresh(const os::Address& filled);
   bool is_refreshing() const { return is_refreshing_; }
-  // Whom it would probe for a free core: none while it is too soon to ask again.
-  std::vector<WorkerLoad> prospects(const std::set<os::Address>& busy);
+  // Whom it would probe for so many free cores: none while it is too soon to ask again.
+  std::vector<WorkerLoad> prospects(const std::set<os::Address>& busy, size_t wanted);
   void look_at(std::vector<WorkerLoad> prospects);
 
   // Counts a play against its worker, for as long as the result lives.

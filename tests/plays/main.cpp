@@ -63,6 +63,17 @@ int main(int count, char** words) {
                              .without_points = 0,
                              .starved = 0,
                              .frozen = 0}));
+  show("whole-long-on-100", whole({.machines = 100,
+                                   .window = {.segments = 8, .steps_in_a_segment = 112},
+                                   .presses_in_a_second = 1,
+                                   .length = 30s,
+                                   .without_points = 0}));
+  show("whole-longer-on-100", whole({.machines = 100,
+                                     .window = {.segments = 16, .steps_in_a_segment = 112},
+                                     .presses_in_a_second = 1,
+                                     .length = 30s,
+                                     .without_points = 0,
+                                     .patched = 0}));
   show("ordinary", {.length = 30s});
   show("ordinary-unharmed", {.length = 30s, .starved = 0, .frozen = 0});
   show("fifth-starved", {.length = 30s, .starved = 0.2});
