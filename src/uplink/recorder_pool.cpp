@@ -95,7 +95,7 @@ RecorderPool::RecorderPool(LiveSession& session)
 
 os::Task<> RecorderPool::keep_fresh() {
   for (protocol::Backoff backoff(kFirstRetry, kLongestRetry);;) {
-    const Placement placed = co_await ask(std::vector<RecorderInfo>(), Haste::kNone);
+    const Placement placed = co_await ask(std::vector<RecorderInfo>(), Haste::kNone, Use::kStream);
     hurry();
     const bool enough = std::cmp_greater_equal(placed.recorders_size(), session_.options.copies);
     if (enough && may_replace(cached_for_zones(), placed))
@@ -119,8 +119,9 @@ os::Task<Placement> RecorderPool::ask_recorders(std::vector<os::Address> recorde
 }
 
 // Gateways are asked only if no recorder is known, or none of those can say.
-os::Task<Placement> RecorderPool::ask(std::vector<RecorderInfo> known, Haste haste) {
+os::Task<Placement> RecorderPool::ask(std::vector<RecorderInfo> known, Haste haste, Use use) {
   protocol::Place request = protocol::place_request(session_.info, known);
+  request.set_for_stream(use == Use::kStream);
   request.set_spares(!used_.empty());
   os::Outcome<Placement> placed = Error(Cause::kUnavailable, "no recorder is known");
   const std::vector<os::Address> seeds = this->seeds();
@@ -226,6 +227,10 @@ std::vector<RecorderInfo> RecorderPool::healthy() const {
 }
 
 os::Task<Placement> RecorderPool::more(std::vector<RecorderInfo> known) {
+  return more_for(Use::kStream, std::move(known));
+}
+
+os::Task<Placement> RecorderPool::more_for(Use use, std::vector<RecorderInfo> known) {
   Placement others;
   for (const RecorderInfo& recorder : all()) {
     if (!lists(known, recorder.address())) *others.add_recorders() = recorder;
@@ -233,11 +238,11 @@ os::Task<Placement> RecorderPool::more(std::vector<RecorderInfo> known) {
   // With no gateway it asks only to learn how many zones a mark needs.
   const bool has_question = gateways_ || (session_.options.copies > 1 && !zones_.whole);
   if (!others.recorders().empty() || !has_question) co_return others;
-  co_return co_await ask(std::move(known), Haste::kWaitedFor);
+  co_return co_await ask(std::move(known), Haste::kWaitedFor, use);
 }
 
 os::Task<Placement> RecorderPool::more_for_hold(std::vector<RecorderInfo> known) {
-  Placement others = co_await more(std::move(known));
+  Placement others = co_await more_for(Use::kHold, std::move(known));
   if (others.recorders().empty() && denial_) throw Error(*denial_);
   co_return others;
 }

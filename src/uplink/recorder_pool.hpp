@@ -49,11 +49,13 @@ class RecorderPool {
 
  private:
   enum class Haste : uint8_t { kNone, kWaitedFor };
+  enum class Use : uint8_t { kStream, kHold };
 
   os::Task<> keep_fresh();
   os::Task<> fall_back();
   os::Task<> keep_spare_warm();
-  os::Task<protocol::Place::Reply> ask(std::vector<RecorderInfo> known, Haste haste);
+  os::Task<protocol::Place::Reply> more_for(Use use, std::vector<RecorderInfo> known);
+  os::Task<protocol::Place::Reply> ask(std::vector<RecorderInfo> known, Haste haste, Use use);
   os::Task<protocol::Place::Reply> ask_recorders(std::vector<os::Address> recorders,
                                                  const protocol::Place& request, Haste haste);
   std::vector<os::Address> seeds() const;

@@ -46,8 +46,9 @@ constexpr double kOtherPlacers = 2;
 // The first recorders of a new cluster may all be in one zone. A room that is told of one zone has
 // its marks acknowledged there.
 constexpr os::Duration kWaitForZones = 6s;
-// A caller that has used up more than one placement may be in a fleet in which few have room.
-// Places on the ring can miss those, so everybody is asked, but not often.
+// A hold that has used up more than one placement may be in a fleet in which few have room. Places
+// on the ring can miss those, so everybody is asked, but not often. A stream that has used up as
+// many was probably cut off, and hundreds of those come back together (rule 39).
 constexpr int kTriedBeforeSurvey = 12;
 constexpr std::chrono::milliseconds kSurveyTime = 500ms;
 constexpr os::Duration kSurveyLife = 3s;
@@ -73,7 +74,7 @@ os::Task<Place::Reply> Placer::place(Place request) {
                               : std::bit_width(roster_.estimated_size() / kNearbyMachines) +
                                     kExtraPlaces + kSteadyPlaces;
   PlaceNear::Reply best;
-  if (!overlay_.is_small() && request.avoid_size() >= kTriedBeforeSurvey) {
+  if (!overlay_.is_small() && !request.for_stream() && request.avoid_size() >= kTriedBeforeSurvey) {
     const std::vector<protocol::RecorderInfo> roomiest = co_await find_roomiest(request);
     best.mutable_recorders()->Add(roomiest.begin(), roomiest.end());
     best.set_good(!roomiest.empty());
