@@ -6,8 +6,11 @@
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
+#include <bit>
+#include <cerrno>
 #include <chrono>
 #include <optional>
 
@@ -21,10 +24,21 @@ using Clock = std::chrono::steady_clock;
 
 // For a request to stop that comes after the server's end. An uplink's copy to disk takes less.
 constexpr auto kStopGrace = 5s;
-// Two copies of one signal are further apart only if the supervisor was frozen.
-constexpr auto kLongestEcho = 5s;
+// A sender signals the processes of a group or a service one by one, within this time. Less would
+// let a sender that is held up stop the server twice, which may skip its save.
+constexpr auto kLongestEcho = 500ms;
 
 pid_t supervisor = 0;
+
+// The supervisor may be held up for any time, so time cannot show that its copy of a signal is a
+// new one. The server therefore pokes it after each signal of its own. Pokes have the signal that
+// is read last, so a copy that was already waiting is passed on with an older poke's number.
+int poke_signal() { return SIGRTMAX; }
+
+struct PassedOn {
+  pid_t sender;
+  int last_poke;
+};
 
 sigset_t only(int signal) {
   sigset_t signals{};
@@ -69,6 +83,7 @@ void reap(pid_t server, std::optional<int>& servers_status) {
 
 [[noreturn]] void supervise(pid_t server, const Fd& signals, const Fd& held,
                             const Fd& suspensions) {
+  int last_poke = 0;
   std::optional<int> status;
   std::optional<Clock::time_point> deadline;
   std::array<pollfd, 3> watched{
@@ -83,10 +98,13 @@ void reap(pid_t server, std::optional<int>& servers_status) {
     signalfd_siginfo signal{};
     if (read(signals.get(), &signal, sizeof signal) != sizeof signal) continue;
     const auto number = static_cast<int>(signal.ssi_signo);
+    const auto sender = static_cast<pid_t>(signal.ssi_pid);
     if (number == SIGCHLD) {
       reap(server, status);
+    } else if (number == poke_signal() && signal.ssi_code == SI_QUEUE && sender == server) {
+      last_poke = std::max(last_poke, signal.ssi_int);
     } else if (!status) {
-      sigqueue(server, number, {.sival_int = static_cast<int>(signal.ssi_pid)});
+      sigqueue(server, number, std::bit_cast<sigval>(PassedOn{sender, last_poke}));
     } else if (!deadline && (number == SIGINT || number == SIGTERM || number == SIGQUIT)) {
       deadline = Clock::now() + kStopGrace;
     }
@@ -128,16 +146,26 @@ bool is_echo(const siginfo_t& signal) {
     std::atomic<pid_t> sender;
     std::atomic<int> count;  // Negative for those that were passed on.
     std::atomic<Clock::time_point> latest;
+    std::atomic<int> poke;  // That followed the latest to come by itself.
   };
   static std::array<Unpaired, NSIG> all;
+  static std::atomic<int> pokes;
+  if (supervisor == 0) return false;
 
   const bool was_passed_on = signal.si_code == SI_QUEUE && signal.si_pid == supervisor;
-  const pid_t sender = was_passed_on ? signal.si_value.sival_int : signal.si_pid;
+  const auto passed_on = std::bit_cast<PassedOn>(signal.si_value);
+  const pid_t sender = was_passed_on ? passed_on.sender : signal.si_pid;
   Unpaired& unpaired = all.at(signal.si_signo);
   const Clock::time_point now = Clock::now();
   const bool is_recent = now - unpaired.latest.exchange(now) < kLongestEcho;
-  if (unpaired.sender.exchange(sender) != sender || !is_recent) unpaired.count = 0;
-  return was_passed_on ? unpaired.count-- > 0 : unpaired.count++ < 0;
+  const bool was_waiting = was_passed_on && passed_on.last_poke < unpaired.poke;
+  if (unpaired.sender.exchange(sender) != sender || !(is_recent || was_waiting)) unpaired.count = 0;
+  if (was_passed_on) return unpaired.count-- > 0;
+
+  const int saved_errno = errno;
+  sigqueue(supervisor, poke_signal(), {.sival_int = unpaired.poke = ++pokes});
+  errno = saved_errno;
+  return unpaired.count++ < 0;
 }
 
 }  // namespace tickrec::server

@@ -3,6 +3,7 @@ import os
 import re
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -28,6 +29,8 @@ int main(void) {
   }
 }"""
 
+LONGEST_ECHO_S = 0.5
+
 
 def start(servers, cluster, *first):
     container = namespaces("--pid", "--fork", "--kill-child", "--mount-proc")
@@ -40,6 +43,10 @@ def start(servers, cluster, *first):
 
 def descendant(pid, depth):
     return descendant(*children_of(pid), depth - 1) if depth else pid
+
+
+def status_of(pid):
+    return Path(f"/proc/{pid}/status").read_text()
 
 
 def marks_of(cluster, session):
@@ -101,10 +108,24 @@ def test_a_signal_for_the_whole_group_is_taken_once(servers):
     for pid in (server.process.pid, *server.children()):
         os.kill(pid, signal.SIGUSR2)
     wait_until(taken, "it takes the first")
+    time.sleep(LONGEST_ECHO_S)
     server.signal(signal.SIGCONT)
     server.signal(signal.SIGWINCH)  # Its number is higher, so it is passed on later.
     wait_until(lambda: str(int(signal.SIGWINCH)) in taken(), "it takes the last")
     assert taken() == [str(int(signal.SIGUSR2)), str(int(signal.SIGWINCH))]
+
+
+@pytest.mark.parametrize("is_child_first", [True, False])
+def test_a_later_signal_for_the_other_process_is_taken_too(servers, is_child_first):
+    server = servers.start_recording(servers.build_text("server.c", SERVER))
+    wait_until(lambda: "playing" in server.output.read_text(), "the server plays")
+    first, second = [*server.children(), server.process.pid][::1 if is_child_first else -1]
+    os.kill(first, signal.SIGUSR2)
+    wait_until(lambda: "took" in server.output.read_text(), "it takes the first")
+    wait_until(lambda: "ShdPnd:\t" + 16 * "0" in status_of(server.process.pid), "nothing waits")
+    time.sleep(LONGEST_ECHO_S)
+    os.kill(second, signal.SIGUSR2)
+    wait_until(lambda: server.output.read_text().count("took") == 2, "it takes the second")
 
 
 def test_the_server_does_not_outlive_a_killed_supervisor(servers):
@@ -116,7 +137,7 @@ def test_the_server_does_not_outlive_a_killed_supervisor(servers):
 
 
 def is_stopped(pid):
-    return "State:\tT" in Path(f"/proc/{pid}/status").read_text()
+    return "State:\tT" in status_of(pid)
 
 
 def test_a_paused_server_is_ended_as_a_service_manager_does_it(servers):
