@@ -7,12 +7,19 @@ import urllib.parse
 import pytest
 
 from api_client import Client
-from harness import wait_until
+from harness import run, wait_until
 from test_worker_views import COUNTER, send, verified_mark
 from wire import endpoint
 from workshop import Workshop
 
 MOST_CONNECTIONS = 2000
+
+
+def has_been_read(connection):
+    """Nothing is queued at this end, and then nothing at the other."""
+    ends = ["%s:%d" % end for end in (connection.getsockname(), connection.getpeername())]
+    return all(run("ss", "-Htn", "src", here, "dst", there, env=None).stdout.split()[1:3]
+               == ["0", "0"] for here, there in (ends, ends[::-1]))
 
 
 @pytest.mark.parametrize("said, are_many_callers", [
@@ -32,13 +39,14 @@ def test_idle_connections_give_way_to_a_new_one(make_cluster, said, are_many_cal
             caller = (f"127.1.{number // 250}.{number % 250 + 1}", 0) if are_many_callers else None
             idle.append(sockets.enter_context(socket.create_connection(address, None, caller)))
             idle[-1].sendall(said)
+            if number == 0:  # To close it with bytes unread would reset it.
+                wait_until(lambda: has_been_read(idle[0]), "the gateway has read the first")
         Client(cluster).json("GET", "marks")
         # Had it waited for them to time out, this one would be gone with the first.
         idle[100].sendall(b"0\r\n\r\n" if said else
                           b"GET /health HTTP/1.1\r\nHost: localhost\r\n\r\n")
         assert idle[100].recv(12) == b"HTTP/1.1 200"
-        with contextlib.suppress(ConnectionResetError):  # If it was closed with its bytes unread.
-            assert idle[0].recv(1) == b""
+        assert idle[0].recv(1) == b""
 
 
 def test_an_empty_parameter_of_a_rerun_is_refused(make_cluster):

@@ -8,7 +8,7 @@ import urllib.request
 import pytest
 
 from api_client import Client
-from duel import record_in
+from duel import build, record_in
 from harness import SOURCE, run, wait_until
 from recordings import Recorded
 from test_recorder import press
@@ -64,39 +64,40 @@ def test_each_press_counts_once_and_not_again_after_a_restart(cluster):
     assert presses(Client(cluster)) == [0, 0, 0]
 
 
-def wait_until_counted(cluster, *origins):
-    """Marks of these origins have diverged, and all but imports are counted.
-
-    A worker that happens to sample the room adds a mark of its own, which counts too.
-    """
-    def is_counted():
-        marks = cluster.json("marks", "--proof=diverged")["marks"]
-        own = sum(mark["origin"] != "import" for mark in marks)
-        return (sorted(mark["origin"] for mark in marks if mark["tester"] != "worker") == [*origins]
-                and scrape(Client(cluster))["diverged_marks"] == own)
-    wait_until(is_counted, f"diverged marks are counted: {origins}")
+def have_build_sampled(cluster):
+    """A build is sampled once, so no worker will mark a later room of it. Leaves no mark."""
+    room, api = cluster.spawn("duel-server", build("original"), "restless", ""), Client(cluster)
+    wait_until(lambda: scrape(api)["diverged_marks"] == 2, "its press and its sample are counted")
+    room.stop()
+    for mark in cluster.json("marks", "--proof=diverged")["marks"]:
+        cluster.tickrec("release", mark["id"])
+    wait_until(lambda: scrape(api)["diverged_marks"] == 0, "neither is")
 
 
 def test_a_diverged_mark_counts_until_it_is_released(cluster):
+    have_build_sampled(cluster)
     record_in(cluster)
-    bad = record_in(cluster, "nondeterministic")
-    wait_until_counted(cluster, "press")
+    bad, api = record_in(cluster, "nondeterministic"), Client(cluster)
+    wait_until(lambda: scrape(api)["diverged_marks"] == 1, "it is counted")
     cluster.tickrec("release", bad.mark)
-    wait_until_counted(cluster)
+    wait_until(lambda: scrape(api)["diverged_marks"] == 0, "it is not")
 
 
 def test_so_does_a_recovered_one_but_not_an_import(cluster, make_cluster, tmp_path):
+    have_build_sampled(cluster)
     bad = record_in(cluster, "nondeterministic")
     cluster.wait_for_ledger()
     cluster.tickrec("export", bad.mark, "--window-only", "-o", tmp_path / "bad.tickrec")
     cluster.tickrec("import", tmp_path / "bad.tickrec")
-    wait_until_counted(cluster, "import", "press")
+    wait_until(lambda: cluster.json("marks", "--proof=diverged")["total"] == 2, "both diverge")
+    assert scrape(Client(cluster))["diverged_marks"] == 1
     wait_until(lambda: cluster.tickrec("backup", tmp_path / "backup", code=None).returncode == 0,
                "both are backed up")
     other = make_cluster(recorders=3, gateways=1, workers=1)
     other.wait_for_ledger()
     other.tickrec("recover", tmp_path / "backup")
-    wait_until_counted(other, "import", "press")
+    wait_until(lambda: other.json("marks", "--proof=diverged")["total"] == 2, "both diverge again")
+    assert scrape(Client(other))["diverged_marks"] == 1
 
 
 def test_the_alert_rules_pass_their_tests():
