@@ -7,14 +7,11 @@
 
 #include "base/log.hpp"
 #include "base/text.hpp"
-#include "os/connection.hpp"
 #include "os/signal.hpp"
 
 namespace tickrec::http {
 namespace {
 
-constexpr double kRequestsPerSecond = 200;
-constexpr double kRequestsInBurst = 1000;
 constexpr const char* kHealthPath = "/health";
 constexpr std::string_view kBearer = "Bearer ";
 
@@ -45,16 +42,6 @@ void require_known(const Fields& query, const std::vector<std::string>& known) {
   }
 }
 
-// Whose allowance it spends. Many callers may share a proxy's address, so refusals do not spend
-// that of the page's files, and a proxy on this machine may say who is calling.
-std::string account_of(const Request& request, bool is_public) {
-  if (!request.caller.token_id.empty()) return request.caller.token_id;
-  constexpr size_t kLongestAddress = 45;
-  const bool is_local = os::is_loopback(boost::asio::ip::make_address(request.peer));
-  return fmt::format("{} {} {}", is_public ? "page" : "refused", request.peer,
-                     is_local ? request.header("x-real-ip").substr(0, kLongestAddress) : "");
-}
-
 Response ask_for_another_token(const Error& denial) {
   Response response = error_response(401, "denied", denial.what());
   response.headers["WWW-Authenticate"] = "Bearer";
@@ -69,7 +56,7 @@ Site::Site(os::RealHost& real, const os::Address& address, const os::Credentials
       started_(loop_.now()),
       gatekeeper_(gatekeeper),
       monitor_(std::move(monitor)),
-      rate_limit_(real.loop(), kRequestsPerSecond, kRequestsInBurst),
+      allowances_(real.loop()),
       server_(real, address, identity, *this) {
   add({"GET", kHealthPath, std::nullopt, std::bind_front(&Site::health, this)});
   add({"GET", "/metrics", protocol::kMonitors, std::bind_front(&Site::metrics, this)});
@@ -110,10 +97,10 @@ Handler::Admission Site::admit(Request& request) {
   const bool is_public = route != nullptr && !route->roles;
   // A load balancer would take a refusal for ill health, and the answer costs no more.
   if (is_public && route->path == kHealthPath) return uint64_t{0};
-  if (!rate_limit_.admit(account_of(request, is_public))) {
+  if (!allowances_.admit(request, is_public)) {
     refusal = error_response(
         429, "too_many",
-        fmt::format("the limit is {} requests a second; slow down", kRequestsPerSecond));
+        fmt::format("the limit is {} requests a second; slow down", Allowances::kPerSecond));
     refusal->headers["Retry-After"] = "1";
   }
   if (refusal) return *refusal;

@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "base/limits.hpp"
+#include "http/allowances.hpp"
 #include "http/metrics.hpp"
 #include "http/server.hpp"
-#include "protocol/rate_limit.hpp"
 
 namespace tickrec::http {
 
@@ -53,7 +53,7 @@ class Site : Handler {
   protocol::Gatekeeper& gatekeeper_;
   Monitor monitor_;
   std::vector<std::pair<std::vector<std::string>, Route>> routes_;
-  protocol::RateLimit rate_limit_;
+  Allowances allowances_;
   Server server_;
 };
 

@@ -27,6 +27,12 @@ class RateLimit {
     return true;
   }
 
+  // Whether it would be admitted now.
+  bool is_ready(const std::string& caller) const {
+    const auto known = callers_.find(caller);
+    return known == callers_.end() || known->second.ready_at() <= clock_.now();
+  }
+
  private:
   static constexpr std::chrono::seconds kMemory{30};  // Longer than any burst takes to earn back.
 
