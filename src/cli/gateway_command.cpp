@@ -4,6 +4,8 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <set>
+
 #include "base/fd.hpp"
 #include "base/files.hpp"
 #include "base/log.hpp"
@@ -87,7 +89,11 @@ os::Credentials web_identity(const protocol::Settings& settings, const os::Addre
   const fs::path file = settings.data / "web.pem";
   const bool kept = !settings.data.empty();
   if (kept && fs::exists(file)) return read_web_identity(file);
-  const os::Identity made = os::make_web_identity(os::split_address(advertised).host);
+  // Callers know it by one of the names in the settings, and it cannot tell which is its own.
+  std::set<std::string> hosts{os::split_address(advertised).host};
+  for (const os::Address& gateway : settings.gateways)
+    hosts.insert(os::split_address(gateway).host);
+  const os::Identity made = os::make_web_identity(hosts);
   if (kept) {
     fs::create_directories(settings.data);
     write_file(file, made.certificate + made.private_key, 0600);

@@ -1,8 +1,10 @@
 #include "os/signing.hpp"
 
+#include <arpa/inet.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <array>
 #include <random>
 
 #include "base/error.hpp"
@@ -35,10 +37,10 @@ void add_extension(X509* certificate, int kind, const char* value) {
         "make a certificate");
 }
 
-// With no issuer, it vouches for itself. With a `web_name`, it is for browsers.
+// With no issuer, it vouches for itself. With `web_names`, it is for browsers.
 Identity make_identity(BytesView name, X509* issuer, EVP_PKEY* issuer_key,
-                       const std::string& web_name = "") {
-  const bool for_web = !web_name.empty();
+                       const std::string& web_names = "") {
+  const bool for_web = !web_names.empty();
   const Owned<EVP_PKEY> key(for_web ? EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")
                                     : EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"));
   const Owned<X509> owned(X509_new());
@@ -55,7 +57,7 @@ Identity make_identity(BytesView name, X509* issuer, EVP_PKEY* issuer_key,
   X509_set_pubkey(certificate, key.get());
   add_extension(certificate, NID_basic_constraints,
                 issuer != nullptr || for_web ? "critical,CA:FALSE" : "critical,CA:TRUE");
-  if (for_web) add_extension(certificate, NID_subject_alt_name, web_name.c_str());
+  if (for_web) add_extension(certificate, NID_subject_alt_name, web_names.c_str());
   check(X509_sign(certificate, issuer != nullptr ? issuer_key : key.get(),
                   for_web ? EVP_sha256() : nullptr) > 0,
         "sign a certificate");
@@ -74,12 +76,17 @@ Identity make_server_identity(const Identity& authority) {
                        openssl::read_private_key(authority.private_key).get());
 }
 
-Identity make_web_identity(const std::string& host) {
-  const bool is_address = host.find(':') != std::string::npos ||
-                          host.find_first_not_of("0123456789.") == std::string::npos;
+Identity make_web_identity(const std::set<std::string>& hosts) {
+  std::string names;
+  for (const std::string& host : hosts) {
+    std::array<unsigned char, sizeof(in6_addr)> address{};
+    const bool is_address = ::inet_pton(AF_INET, host.c_str(), address.data()) == 1 ||
+                            ::inet_pton(AF_INET6, host.c_str(), address.data()) == 1;
+    names += fmt::format("{}{}:{}", names.empty() ? "" : ",", is_address ? "IP" : "DNS", host);
+  }
   // Browsers refuse two certificates that have the same issuer and serial number.
   const std::string name = fmt::format("tickrec gateway {:08x}", std::random_device()());
-  return make_identity(name, nullptr, nullptr, (is_address ? "IP:" : "DNS:") + host);
+  return make_identity(name, nullptr, nullptr, names);
 }
 
 Bytes certificate_digest(const std::string& certificate) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "base/bytes.hpp"
@@ -16,8 +17,8 @@ struct Identity {
 Identity make_authority();
 // A TLS server's identity, vouched for by `authority`.
 Identity make_server_identity(const Identity& authority);
-// A self-signed P-256 certificate for a host's name or IP address, since browsers refuse Ed25519.
-Identity make_web_identity(const std::string& host);
+// A self-signed P-256 certificate for hosts' names or IP addresses, since browsers refuse Ed25519.
+Identity make_web_identity(const std::set<std::string>& hosts);
 
 // What a revocation names: the SHA-256 of its public key.
 Bytes certificate_digest(const std::string& certificate);
