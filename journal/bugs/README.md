@@ -999,5 +999,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`tickrec up` forgot its ports, so a folder and its copy could swap them](up-forgets-its-ports.md)
 - [`tickrec up` left its servers running when its terminal closed](up-outlives-its-terminal.md)
 - [`tickrec up --data` failed with "At Most 1 required but received 2"](up-rejects-flags-obscurely.md)
+- [`status` did not name a recorder that lost only large packets](large-packets-lost.md)
+- [Prometheus refused a gateway's certificate by its full name](certificate-lacks-long-name.md)
+- [`tickrec record` took a second signal for an echo](signal-taken-for-an-echo.md)
 - [A gateway that no recorder finds](gateway-that-nobody-finds.md)
 - [A worker whose settings named only a retired gateway verified nothing](worker-calls-only-retired-gateway.md)

@@ -10,18 +10,22 @@ namespace {
 constexpr auto kLastingComplaint = 10s;
 constexpr size_t kMostNamed = 5;
 
+std::string count_and_name(std::vector<std::string> names) {
+  const size_t count = names.size();
+  if (count > kMostNamed) {
+    names.resize(kMostNamed);
+    names.emplace_back("and more");
+  }
+  return fmt::format("{} ({})", count, fmt::join(names, ", "));
+}
+
 void warn_of(std::string_view servers, std::vector<std::string> addresses,
              protocol::GetStatus::Reply& status) {
-  const size_t count = addresses.size();
-  if (count == 0) return;
-  if (count > kMostNamed) {
-    addresses.resize(kMostNamed);
-    addresses.emplace_back("and more");
-  }
-  status.add_warnings(fmt::format(
-      "{} that report, but cannot be called at the address that they give: {} ({}); check "
-      "their settings 'listen' and 'advertise', and the firewall",
-      servers, count, fmt::join(addresses, ", ")));
+  if (addresses.empty()) return;
+  status.add_warnings(
+      fmt::format("{} that report, but cannot be called at the address that they give: {}; check "
+                  "their settings 'listen' and 'advertise', and the firewall",
+                  servers, count_and_name(std::move(addresses))));
 }
 
 using UnreachedBy = std::map<os::Address, std::vector<os::Address>>;
@@ -50,6 +54,12 @@ std::set<os::Address> to_blame(const UnreachedBy& unreached_by) {
 }  // namespace
 
 void AddressCheck::hear(const Recorder& from, const protocol::Inventory& inventory) {
+  lossy_links_.erase(from.id);
+  if (!inventory.loses_large_packets_to().empty()) {
+    std::erase_if(lossy_links_,
+                  [this](const auto& any) { return fleet_.find(any.first) == nullptr; });
+    lossy_links_[from.id] = inventory.loses_large_packets_to();
+  }
   auto earlier = complaints_.extract(from.id);
   if (inventory.unreached().empty() || !from.up()) return;
   std::erase_if(complaints_, [this](const auto& any) { return fleet_.find(any.first) == nullptr; });
@@ -89,6 +99,23 @@ void AddressCheck::warn(protocol::GetStatus::Reply& status) const {
   std::vector<std::string> workers;
   for (const os::Address& address : workers_.uncallable()) workers.push_back(printable(address));
   warn_of("workers", std::move(workers), status);
+  warn_of_lossy_links(status);
+}
+
+// Either end may be at fault, or a router between them, so it names the link.
+void AddressCheck::warn_of_lossy_links(protocol::GetStatus::Reply& status) const {
+  std::vector<std::string> links;
+  for (const auto& [id, to] : lossy_links_) {
+    const Recorder* from = fleet_.find(id);
+    if (from != nullptr && from->up())
+      links.push_back(printable(from->info.address()) + " to " + printable(to));
+  }
+  if (links.empty()) return;
+  std::ranges::sort(links);
+  status.add_warnings(fmt::format(
+      "links between recorders that pass small packets and lose large ones: {}; no recording gets "
+      "across those, so check the MTU of each machine and switch on the way",
+      count_and_name(std::move(links))));
 }
 
 }  // namespace tickrec::gateway

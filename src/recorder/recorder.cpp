@@ -11,6 +11,7 @@
 #include "recorder/awaited_transfers.hpp"
 #include "recorder/bulk_senders.hpp"
 #include "recorder/directory/directory.hpp"
+#include "recorder/directory/path_check.hpp"
 #include "recorder/disk/data_disk.hpp"
 #include "recorder/member/enroller.hpp"
 #include "recorder/member/keepers_note.hpp"
@@ -192,6 +193,7 @@ class Recorder::Service {
                          [this](const Placer::Load& load) {
                            return ledger::is_stranger(member_->keepers(), load);
                          }});
+    path_check_.emplace(host_, [this] { return directory_->follower(); });
     member_->start();
     remaker_.emplace(host_, *store_, info_);
     relay_.emplace(host_, directory_->delegates());
@@ -643,6 +645,7 @@ class Recorder::Service {
       if (!link.silent) break;
       inventory.add_unreached(link.address);
     }
+    inventory.set_loses_large_packets_to(path_check_->loses_large_packets_to());
     workers_->tell(gateway, inventory);
     return inventory;
   }
@@ -669,6 +672,7 @@ class Recorder::Service {
   std::optional<Scrubber> scrubber_;
   std::optional<Reporters> reporters_;
   std::optional<Directory> directory_;
+  std::optional<PathCheck> path_check_;
   std::optional<Member> member_;
   std::optional<KeepersNote> keepers_note_;
   google::protobuf::RepeatedPtrField<Bytes> diverged_builds_;  // As a gateway last said.

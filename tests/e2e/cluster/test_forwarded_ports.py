@@ -1,5 +1,7 @@
-"""Ports that are forwarded between loopback and the network."""
+"""What stands between a caller and a server: forwarded ports, proxies, names and switches."""
 import http.client
+import json
+import re
 import ssl
 import tomllib
 
@@ -13,6 +15,12 @@ def dial(machine, host, port):
     connection = machine.socket()
     connection.connect((host, port))
     return connection
+
+
+def unverified_tls(connection):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    return context.wrap_socket(connection)
 
 
 @pytest.fixture
@@ -37,10 +45,8 @@ def test_a_command_gets_through(server, from_loopback):
 
 
 def test_https_works_where_a_machines_own_name_leads_to_loopback(server):
-    unverified = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    unverified.check_hostname, unverified.verify_mode = False, ssl.CERT_NONE
     page = http.client.HTTPConnection("server")
-    page.sock = unverified.wrap_socket(dial(server, "127.0.1.1", 7401))
+    page.sock = unverified_tls(dial(server, "127.0.1.1", 7401))
     page.request("GET", "/")
     assert page.getresponse().status == 200
 
@@ -75,3 +81,54 @@ def test_a_web_certificate_that_lacks_its_key_is_named_at_the_start(lan, listen,
     else:
         wait_until(lambda: "gateway started" in gateway.log.read_text(), "it has started")
     assert "web.pem" in gateway.log.read_text()
+
+
+def test_the_web_certificate_holds_for_each_name_in_the_settings(lan):
+    machine = lan.add("server")
+    machine.shell("tickrec init . --gateways gateway.studio.test:7400,10.0.0.7:7400,[fd00::7]:7400")
+    gateway = machine.start("tickrec gateway --config server.toml --listen 0.0.0.0:7400 --data g")
+    wait_until(lambda: "gateway started" in gateway.log.read_text(), "it has started")
+    scraper = ssl.create_default_context(cafile=machine.folder / "g/web.pem")
+    for name in "server", "gateway.studio.test", "10.0.0.7", "fd00::7":
+        scraper.wrap_socket(dial(machine, machine.ip, 7401), server_hostname=name).close()
+    with pytest.raises(ssl.SSLCertVerificationError):
+        scraper.wrap_socket(dial(machine, machine.ip, 7401), server_hostname="other.studio.test")
+
+
+def test_one_caller_behind_another_machines_proxy_does_not_spend_the_others_allowance(lan, server):
+    proxy = http.client.HTTPConnection("server")
+    proxy.sock = unverified_tls(dial(lan.add("proxy"), server.ip, 7401))
+
+    def status(caller):
+        proxy.request("GET", "/api/v1/me", headers={"X-Real-IP": caller})
+        response = proxy.getresponse()
+        response.read()
+        return response.status
+
+    assert any(status("10.1.0.1") == 429 for _ in range(100_000))
+    for number in range(200):
+        for _ in range(5):
+            status("10.1.0.1")
+        assert status(f"10.1.1.{number}") == 401
+
+
+def test_status_names_the_links_of_a_recorder_whose_switch_port_drops_large_packets(lan, server):
+    names = ["rec1", "rec2", "rec3"]
+    for name in names:
+        machine = lan.add(name)
+        machine.shell("ip link set eth0 gso_max_segs 1")  # Or many segments pass as one packet.
+        machine.start(f"tickrec recorder --config {server.folder}/server.toml --budget 1GB"
+                      " --listen 0.0.0.0:7410 --data /srv/recorder")
+
+    def status():
+        return json.loads(server.shell("tickrec status --json").stdout)
+
+    def lossy_links():
+        said = [warning for warning in status()["warnings"] if "MTU" in warning]
+        return sorted(re.findall(r"(rec\d):7410 to (rec\d):7410", "".join(said)))
+
+    wait_until(lambda: sum(r["up"] for r in status()["recorders"]) == 3, "all are up")
+    lan.switch.shell("ip link set rec2 mtu 1400")
+    wait_until(lambda: len(lossy_links()) == 2, "both links are named")
+    assert lossy_links() in ([("rec1", "rec2"), ("rec2", "rec3")],
+                             [("rec2", "rec1"), ("rec3", "rec2")])
