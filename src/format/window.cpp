@@ -228,14 +228,17 @@ std::optional<StepRange> WindowPlan::guaranteed_for(Step step) const {
   return nearest;
 }
 
-std::vector<Piece> WindowPlan::pieces() const {
+std::vector<Piece> WindowPlan::pieces() const& { return WindowPlan(*this).pieces(); }
+
+std::vector<Piece> WindowPlan::pieces() && {
   std::vector<Piece> all;
-  if (build) all.push_back(*build);
-  all.insert(all.end(), first_answers.begin(), first_answers.end());
-  all.insert(all.end(), remains.begin(), remains.end());
-  if (runnable) all.push_back(base ? *base : checkpoint());
-  all.insert(all.end(), log.begin(), log.end());
-  all.insert(all.end(), twins.begin(), twins.end());
+  all.reserve(2 + first_answers.size() + remains.size() + log.size() + twins.size());
+  if (build) all.push_back(std::move(*build));
+  std::ranges::move(first_answers, std::back_inserter(all));
+  std::ranges::move(remains, std::back_inserter(all));
+  if (runnable) all.push_back(std::move(base ? *base : shortcut.value()));
+  std::ranges::move(log, std::back_inserter(all));
+  std::ranges::move(twins, std::back_inserter(all));
   return all;
 }
 
@@ -255,7 +258,7 @@ bool is_cut_by_eviction(const std::vector<Piece>& pieces, StepRange asked,
   return plan_window(pieces, {lacking, asked.last}, account).evicted;
 }
 
-Hold hold_for(const WindowPlan& plan) {
+Hold hold_for(WindowPlan plan) {
   if (!plan.runnable)
     fail(Cause::kRefused, "step {} cannot be re-run: {}", plan.asked.last, plan.shortfall);
   TICKREC_ASSERT(plan.build && !plan.log.empty() && plan.runnable->last == plan.asked.last);
@@ -266,7 +269,7 @@ Hold hold_for(const WindowPlan& plan) {
   *hold.mutable_window() = to_steps(*plan.runnable);
   *hold.mutable_asked() = to_steps(plan.asked);
   hold.set_shortened(plan.shortfall);
-  for (Piece& piece : plan.pieces()) *hold.add_pieces() = std::move(piece);
+  for (Piece& piece : std::move(plan).pieces()) *hold.add_pieces() = std::move(piece);
   return hold;
 }
 

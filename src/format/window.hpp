@@ -47,7 +47,8 @@ struct WindowPlan {
   const Piece& checkpoint() const { return shortcut ? *shortcut : base.value(); }
   // What a hold keeps: the build and first answers, the base (or else the shortcut), the log with
   // its twins, and the remains.
-  std::vector<Piece> pieces() const;
+  std::vector<Piece> pieces() const&;
+  std::vector<Piece> pieces() &&;
 };
 
 // `pieces` are of one session, in any order, and may repeat. `account` bears only on `shortfall`
@@ -61,7 +62,7 @@ bool is_cut_by_eviction(const std::vector<Piece>& pieces, StepRange asked,
 
 // A hold of the plan's pieces, with its steps and shortfall. The caller adds the id, purpose, mark
 // and session. Throws kRefused with the shortfall if the plan is not runnable.
-Hold hold_for(const WindowPlan& plan);
+Hold hold_for(WindowPlan plan);
 // Why the room said that the hold's steps cannot be re-run. Empty if it did not.
 std::string obstacle_of(const Hold& hold, const MarkInfo& mark);
 // Has it guarantee no step, if the room said that its build cannot be re-run.

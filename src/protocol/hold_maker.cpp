@@ -48,10 +48,12 @@ constexpr int kPlacingPatiences = 8;
 class Round {
  public:
   // If repair is ignored, the copies that are under way were made for this hold.
-  Round(ObjectSender& object_sender, HoldOrder order, bool minds_repair)
+  // `order` must stay as it is until the round is finished.
+  Round(ObjectSender& object_sender, const HoldOrder& order, bool minds_repair)
       : object_sender_(object_sender),
         host_(object_sender.host()),
-        order_(std::move(order)),
+        order_(order),
+        more_(order.more),
         candidates_(order_.copies, order_.zones),
         deadline_(host_.loop.now() + order_.timeout),
         hope_until_(std::min(deadline_, host_.loop.now() + kRestartWait)),
@@ -113,7 +115,7 @@ class Round {
         return;
       Candidate* next = candidates_.best_addition(covered);
       if (next == nullptr) {
-        if (order_.more && !std::exchange(searching_, true)) tasks_.spawn(search());
+        if (more_ && !std::exchange(searching_, true)) tasks_.spawn(search());
         return;
       }
       next->state = State::kAsked;
@@ -126,13 +128,13 @@ class Round {
   os::Task<> search() {
     std::vector<RecorderInfo> known;
     for (const Candidate& candidate : candidates_.all()) known.push_back(candidate.info);
-    auto found = co_await os::attempt(order_.more(known));
+    auto found = co_await os::attempt(more_(known));
     if (found) {
       for (const RecorderInfo& info : found->recorders()) candidates_.learn(info);
       candidates_.learn_zones(*found);
     }
     if (!found && found.error().cause() == Cause::kDenied) denial_ = found.error().what();
-    if (candidates_.all().size() == known.size()) order_.more = nullptr;
+    if (candidates_.all().size() == known.size()) more_ = nullptr;
     if (lacks_only_a_zone() && !std::exchange(has_asked_for_zones_, true)) co_await ask_for_zones();
     searching_ = false;
     changed_.notify();
@@ -169,19 +171,7 @@ class Round {
   os::Task<> ask(Candidate& candidate) {
     const bool is_retry = candidate.state == State::kFailed;
     if (is_retry && order_.urgency != Urgency::kAwaited) co_await host_.budget.wait_to_retry();
-    const OnProgress on_progress = [&](double part) {
-      candidate.part_sent = part;
-      if (order_.on_progress) order_.on_progress(candidates_.part_sent());
-    };
-    Keep request;
-    *request.mutable_hold() = order_.hold;
-    request.set_borrow(order_.borrow);
-    request.set_saved_window(order_.saved_window);
-    request.set_up_to_percent(order_.up_to_percent);
-    for (const Bytes& object : order_.attached) request.add_objects(object);
-    auto delivery = object_sender_.deliver(candidate.info.address(), std::move(request),
-                                           order_.urgency, on_progress);
-    auto reply = co_await os::attempt(std::move(delivery));
+    auto reply = co_await os::attempt(deliver_to(candidate));
     changed_.notify();
     if (reply) co_return take(candidate, *reply);
     last_error_ = reply.error().what();
@@ -192,6 +182,27 @@ class Round {
     candidate.state = State::kFailed;
     put_off_retry(candidate);
     if (!is_busy(reply.error())) report_trouble(candidate);
+  }
+
+  os::Task<Keep::Reply> deliver_to(Candidate& candidate) {
+    const os::Address address = candidate.info.address();
+    Keep request;
+    request.set_saved_window(order_.saved_window);
+    request.set_up_to_percent(order_.up_to_percent);
+    for (const Bytes& object : order_.attached) request.add_objects(object);
+    if (order_.short_offer) {
+      std::optional<Keep::Reply> reply = co_await order_.short_offer(address, request);
+      if (reply) co_return std::move(*reply);
+    }
+    *request.mutable_hold() = order_.hold;
+    request.set_borrow(order_.borrow);
+    const OnProgress on_progress = [&](double part) {
+      candidate.part_sent = part;
+      if (order_.on_progress) order_.on_progress(candidates_.part_sent());
+    };
+    auto delivery =
+        object_sender_.deliver(address, std::move(request), order_.urgency, on_progress);
+    co_return co_await delivery;
   }
 
   void put_off_retry(Candidate& candidate) {
@@ -433,7 +444,8 @@ class Round {
 
   ObjectSender& object_sender_;
   os::Host& host_;
-  HoldOrder order_;
+  const HoldOrder& order_;
+  MoreRecorders more_;
   Candidates candidates_;
   const os::Time deadline_;
   const os::Time hope_until_;

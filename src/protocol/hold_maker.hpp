@@ -23,6 +23,10 @@ Place place_request(const format::SessionInfo& session, const std::vector<Record
 // Asks the gateways, which must outlive the result.
 MoreRecorders placed_by(Gateways& gateways, const format::SessionInfo& session);
 
+// Makes a Keep, which has all but its hold, in fewer bytes. Nothing means that the recorder has to
+// be given the whole hold.
+using ShortOffer = std::function<os::Task<std::optional<Keep::Reply>>(os::Address, Keep)>;
+
 struct HoldOrder {
   format::Hold hold;  // With an id from give_fresh_id().
   unsigned copies = 3;
@@ -35,6 +39,7 @@ struct HoldOrder {
   bool borrow = false;          // The session's other recorders probably have the objects.
   uint32_t up_to_percent = 0;   // As in Keep.
   Bytes saved_window;           // As in Keep.
+  ShortOffer short_offer;       // Optional. Tried first with each recorder.
   // Only an awaited hold replaces a recorder for being slower than the others.
   Urgency urgency = Urgency::kAwaited;
   os::Duration timeout = std::chrono::seconds(60);  // Of one round. Its answers count no longer.

@@ -1,1 +1,2 @@
-tickrec_library(uplink LINKS tickrec_shared_memory tickrec_protocol TEST_LINKS tickrec_simulation)
+tickrec_library(uplink FOLDERS holds
+  LINKS tickrec_shared_memory tickrec_protocol TEST_LINKS tickrec_simulation)

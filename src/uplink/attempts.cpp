@@ -31,12 +31,13 @@ constexpr uint32_t kShortcutsPercent = 5;
 }  // namespace
 
 Attempts::Attempts(LiveSession& session, History& history, RecorderPool& pool, Streams& streams,
-                   protocol::ObjectSender& object_sender, SpooledMark& record)
+                   protocol::ObjectSender& object_sender, RangeOffers& ranges, SpooledMark& record)
     : session_(session),
       history_(history),
       pool_(pool),
       streams_(streams),
       object_sender_(object_sender),
+      ranges_(ranges),
       record_(record) {}
 
 os::Task<std::optional<HoldResult>> Attempts::settle(Hold::Purpose purpose, Draft draft) {
@@ -72,6 +73,8 @@ protocol::HoldOrder Attempts::order() {
                             .more = std::bind_front(&RecorderPool::more_for_hold, &pool_),
                             .zones = pool_.zones()};
   order.renew = std::bind_front(&Attempts::renew, this);
+  // A recorder that lacks objects would only ask for the whole hold.
+  if (streams_.established()) order.short_offer = ranges_.offer_of(order.hold);
   order.up_to_percent = record_.share_percent();
   if (order.up_to_percent > 0 && order.hold.purpose() == Hold::SHORTCUT)
     order.up_to_percent += kShortcutsPercent;
@@ -100,6 +103,7 @@ protocol::HoldOrder Attempts::order() {
   order.on_progress = [this](double part) { part_sent_ = std::max(part_sent_, part); };
   order.on_trouble = std::bind_front(&Streams::suspect, &streams_);
   if (!record_.unfinished_run().empty()) order.attached.push_back(record_.unfinished_run());
+  if (!record_.tail().empty()) order.attached.push_back(record_.tail());
   const Entry* last_run = history_.latest(format::Piece::LOG, Step(record_.mark().step()));
   if (last_run != nullptr && !streams_.is_safe(*last_run))
     order.attached.push_back(history_.read(ObjectId(last_run->piece.objects(0))).value());

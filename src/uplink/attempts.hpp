@@ -5,6 +5,7 @@
 #include <set>
 
 #include "protocol/hold_maker.hpp"
+#include "uplink/holds/range_offers.hpp"
 #include "uplink/spooled.pb.h"
 #include "uplink/streams.hpp"
 
@@ -21,7 +22,7 @@ class Attempts {
   using Draft = std::function<std::optional<format::Hold>()>;
 
   Attempts(LiveSession& session, History& history, RecorderPool& pool, Streams& streams,
-           protocol::ObjectSender& object_sender, SpooledMark& record);
+           protocol::ObjectSender& object_sender, RangeOffers& ranges, SpooledMark& record);
 
   // Goes on until the hold is held or refused, however long the recorders are out of reach. Gives
   // nothing if `draft` does. A hold that is held is still the record's attempt: the caller clears
@@ -51,6 +52,7 @@ class Attempts {
   RecorderPool& pool_;
   Streams& streams_;
   protocol::ObjectSender& object_sender_;
+  RangeOffers& ranges_;
   SpooledMark& record_;
   std::set<ObjectId> gone_;
   double part_sent_ = 0;

@@ -23,6 +23,7 @@ class FirstAnswerWriter {
   void note(Step step, BytesView readings);  // Those of the next step.
   // Before the run that has those steps. `session` is all steps so far.
   void write(StepRange session);
+  bool has_unwritten() const { return !unwritten_.empty(); }
 
  private:
   struct Budget {

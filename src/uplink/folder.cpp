@@ -178,6 +178,8 @@ os::Task<Store::Reply> Folder::store(Store request) {
 
 os::Task<Keep::Reply> Folder::keep(Keep request) {
   const format::Hold& hold = request.hold();
+  if (std::ranges::count(hold.pieces(), format::Piece::RANGE, &format::Piece::kind) > 0)
+    fail(Cause::kInvalid, "a recording's holds name every piece");
   Keep::Reply reply = take_objects(request, hold.session(), hold.pieces());
   reply.set_answer(Keep::Reply::MISSING);
   if (!reply.missing().empty()) co_return reply;

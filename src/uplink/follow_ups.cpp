@@ -34,33 +34,30 @@ Hold extension(const SpooledMark& mark, std::vector<Piece> pieces, StepRange ste
     return piece.kind() == Piece::SHORTCUT ||
            (piece.kind() == Piece::BASE && piece.steps().first() > mark.window_base());
   });
-  const format::WindowPlan plan = format::plan_window(pieces, steps);
+  format::WindowPlan plan = format::plan_window(pieces, steps);
   if (!plan.runnable) return {};
-  Hold hold = format::hold_for(plan);
-  hold.clear_pieces();
-  for (const Piece& piece : plan.pieces()) {
-    const StepRange covered = format::to_range(piece.steps());
-    const bool is_new =
-        piece.kind() == Piece::LOG
-            ? !is_in_window_hold(piece, mark)
-            : piece.kind() == Piece::BASE && covered.first.number() != mark.window_base();
-    if (is_new) *hold.add_pieces() = piece;
-  }
+  Hold hold = format::hold_for(std::move(plan));
+  const auto is_held = [&](const Piece* piece) {
+    if (piece->kind() == Piece::LOG) return is_in_window_hold(*piece, mark);
+    return piece->kind() != Piece::BASE || piece->steps().first() == mark.window_base();
+  };
+  auto& all = *hold.mutable_pieces();
+  const auto held =
+      std::stable_partition(all.pointer_begin(), all.pointer_end(), std::not_fn(is_held));
+  all.erase(all.begin() + (held - all.pointer_begin()), all.end());
   return hold;
 }
 
-Hold aftermath(const LiveSession& session, const SpooledMark& mark,
-               const std::vector<Piece>& pieces) {
-  const StepRange after{Step(mark.mark().step()), with_aftermath(session, mark).last};
-  return extension(mark, pieces, logged_part(pieces, after));
+Hold aftermath(const LiveSession& session, const SpooledMark& mark, std::vector<Piece> pieces) {
+  const StepRange after =
+      logged_part(pieces, {Step(mark.mark().step()), with_aftermath(session, mark).last});
+  return extension(mark, std::move(pieces), after);
 }
 
-Hold lead_up(const LiveSession& session, const SpooledMark& mark,
-             const std::vector<Piece>& pieces) {
+Hold lead_up(const LiveSession& session, const SpooledMark& mark, std::vector<Piece> pieces) {
   if (mark.share_used() >= kShareForLeadUp) return {};
-  const Step marked(mark.mark().step());
-  const Step first = marked - session.steps_in(session.options.lead_up_s);
-  return extension(mark, pieces, {std::max(first, session.first_step()), marked});
+  const StepRange steps{start_of_lead_up(session, mark), Step(mark.mark().step())};
+  return extension(mark, std::move(pieces), steps);
 }
 
 // The pieces that pass `wanted`, with the acknowledged steps.
@@ -78,9 +75,9 @@ Hold addition(const SpooledMark& mark, const std::vector<Piece>& pieces, Predica
 }
 
 Hold draft(Hold::Purpose purpose, const LiveSession& session, const SpooledMark& mark,
-           const std::vector<Piece>& pieces) {
-  if (purpose == Hold::AFTERMATH) return aftermath(session, mark, pieces);
-  if (purpose == Hold::LEAD_UP) return lead_up(session, mark, pieces);
+           std::vector<Piece> pieces) {
+  if (purpose == Hold::AFTERMATH) return aftermath(session, mark, std::move(pieces));
+  if (purpose == Hold::LEAD_UP) return lead_up(session, mark, std::move(pieces));
   if (purpose == Hold::SHORTCUT)
     return addition(mark, pieces,
                     [](const Piece& piece) { return piece.kind() == Piece::SHORTCUT; });
@@ -97,9 +94,14 @@ StepRange with_aftermath(const LiveSession& session, const SpooledMark& mark) {
   return {window.first, window.last + session.steps_in(session.options.aftermath_s)};
 }
 
+Step start_of_lead_up(const LiveSession& session, const SpooledMark& mark) {
+  const Step first = Step(mark.mark().step()) - session.steps_in(session.options.lead_up_s);
+  return std::max(first, session.first_step());
+}
+
 std::optional<Hold> draft_follow_up(Hold::Purpose purpose, const LiveSession& session,
-                                    const SpooledMark& mark, const std::vector<Piece>& pieces) {
-  Hold hold = draft(purpose, session, mark, pieces);
+                                    const SpooledMark& mark, std::vector<Piece> pieces) {
+  Hold hold = draft(purpose, session, mark, std::move(pieces));
   if (hold.pieces().empty()) return std::nullopt;
   return hold;
 }

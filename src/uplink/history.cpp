@@ -62,6 +62,14 @@ void History::unstage(const ObjectId& id) {
   erase_unless_needed(id);
 }
 
+std::shared_ptr<void> History::lend(format::Object object) {
+  std::erase_if(lent_, [](const auto& lent) { return lent.second.expired(); });
+  std::weak_ptr<format::Object>& known = lent_[object.id()];
+  std::shared_ptr<format::Object> lent = known.lock();
+  if (!lent) known = lent = std::make_shared<format::Object>(std::move(object));
+  return lent;
+}
+
 void History::keep_for_hang(const format::Object& object) {
   spool_.put(hang_key(object.id().view()), object.content());
 }
@@ -172,6 +180,26 @@ std::vector<format::Piece> History::pieces(std::initializer_list<Kind> kinds) co
   return found;
 }
 
+std::vector<format::Piece> History::pieces_from(Step step) const {
+  Step start;
+  for (const Entries* entries : {&remembered_, &resident_}) {
+    for (const auto& [number, entry] : *entries) {
+      if (entry.kind() == format::Piece::BASE && entry.steps().first <= step)
+        start = std::max(start, entry.steps().first);
+    }
+  }
+  std::vector<format::Piece> found;
+  for (const Entries* entries : {&remembered_, &resident_}) {
+    for (const auto& [number, entry] : *entries) {
+      const bool is_of_steps =
+          entry.kind() == format::Piece::BASE || entry.kind() == format::Piece::LOG;
+      if (entry.kind() == format::Piece::BUILD || (is_of_steps && entry.steps().last >= start))
+        found.push_back(entry.piece);
+    }
+  }
+  return found;
+}
+
 Entry* History::find(const format::Piece& piece) {
   for (Entries* entries : {&resident_, &remembered_}) {
     for (auto& [number, entry] : *entries) {
@@ -198,6 +226,8 @@ Step History::start_for(Step step) {
 }
 
 std::optional<Bytes> History::read(const ObjectId& id) const {
+  if (const auto lent = lent_.find(id); lent != lent_.end() && !lent->second.expired())
+    return lent->second.lock()->content();
   return spool_.get(needs(id) ? object_key(id.view()) : hang_key(id.view()));
 }
 

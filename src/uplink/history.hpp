@@ -2,6 +2,7 @@
 
 #include <initializer_list>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
@@ -64,6 +65,8 @@ class History {
   void stage(const format::Object& object);
   void unstage(const ObjectId& id);
   size_t staged_objects() const { return staged_.size(); }
+  // read() gives the object for as long as the result lives.
+  [[nodiscard]] std::shared_ptr<void> lend(format::Object object);
   // What a step that hangs has read is in no entry. It is kept for its mark, across uplinks too.
   void keep_for_hang(const format::Object& object);
   bool keeps_any_for_hang() const;
@@ -82,6 +85,9 @@ class History {
   uint64_t next_number() const { return next_number_; }
   // Resident or not.
   std::vector<format::Piece> pieces(std::initializer_list<Kind> kinds) const;
+  // The build, and the bases and log from the last base at or before `step`. That is all that
+  // bears on a window that starts there.
+  std::vector<format::Piece> pieces_from(Step step) const;
   Entry* find(const format::Piece& piece);
   // The resident entry of `kind` that starts last, at or before `step`.
   Entry* latest(Kind kind, Step step = Step(UINT64_MAX));
@@ -124,6 +130,7 @@ class History {
   uint64_t next_number_ = 0;
   std::map<ObjectId, ObjectUse> objects_;
   std::multiset<ObjectId> staged_;
+  std::map<ObjectId, std::weak_ptr<format::Object>> lent_;
   std::map<Kind, uint64_t> bytes_;
   std::optional<StepRange> unbroken_log_;
   Step uploads_forgotten_until_;

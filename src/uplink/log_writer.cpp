@@ -11,6 +11,8 @@ constexpr os::Duration kMaxRunAge = std::chrono::milliseconds(1500);
 // Much of an uplink's work walks its resident pieces. A room that plays thousands of seconds in one
 // would make too many, and F8 would wait for all those walks. So past this many, runs are longer.
 constexpr size_t kManyPieces = 2048;
+// Of actions and readings. A tail is stored on top of its run.
+constexpr uint64_t kMostTailBytes = 64 << 10;
 
 }  // namespace
 
@@ -42,6 +44,16 @@ void LogWriter::flush() {
   if (dropped_) skip_to(*dropped_ + 1);
 }
 
+std::optional<format::Packed> LogWriter::tail_with(Step step) {
+  const std::optional<StepRange> logged = history_.unbroken_log();
+  if (run_.empty() || step < run_.front().step || step > run_.back().step || !logged ||
+      logged->last + 1 != run_.front().step || dropped_ >= next_ || run_bytes_ > kMostTailBytes ||
+      first_answers_.has_unwritten())
+    return std::nullopt;
+  if (!tail_) tail_ = format::pack_run(run_);
+  return tail_;
+}
+
 void LogWriter::skip_to(Step step) {
   if (step <= next_) return;
   write_run();
@@ -61,6 +73,7 @@ void LogWriter::append(StepRecord record) {
       format::store_readings(record.readings, format::kReadingBytesInRun, run_objects_);
   run_bytes_ += record.actions.size() + record.readings.size();
   run_.push_back(std::move(record));
+  tail_.reset();
   const uint64_t full_steps = history_.resident().size() >= kManyPieces
                                   ? format::kMaxRunSteps
                                   : std::min(format::kMaxRunSteps, session_.steps_in(1));

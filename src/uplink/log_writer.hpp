@@ -19,6 +19,10 @@ class LogWriter {
   void poll();
   // Writes whatever has been read, however short the run, and reports a gap that follows it.
   void flush();
+  // What has been read and not written, as a run that is in no history. A press holds that, since
+  // a run for each press would make the next ones dearer (rule 45). Nothing if it does not have
+  // `step`, or is not enough to re-run that with what has been written.
+  std::optional<format::Packed> tail_with(Step step);
   // Whether `step` has been read, or is known to be lost.
   bool has_passed(Step step) const { return step < next_ || step <= dropped_; }
 
@@ -35,6 +39,7 @@ class LogWriter {
   std::optional<Step> dropped_;  // The newest step that the room is known to have dropped.
   std::vector<StepRecord> run_;
   std::vector<format::Object> run_objects_;  // That its readings name.
+  std::optional<format::Packed> tail_;       // Of `run_` as it is now.
   uint64_t run_bytes_ = 0;
   os::Time run_started_;
 };

@@ -6,6 +6,7 @@
 #include "format/window.hpp"
 #include "uplink/checkpoint_picker.hpp"
 #include "uplink/hold_queue.hpp"
+#include "uplink/holds/range_offers.hpp"
 #include "uplink/log_writer.hpp"
 #include "uplink/split_points.hpp"
 #include "uplink/streams.hpp"
@@ -25,6 +26,7 @@ struct MarkContext {
   const ClientSink& clients;
   os::Signal polled{session.loop()};  // The room was looked at.
   HoldQueue holds{session.loop()};
+  RangeOffers ranges{session.host, session.key()};
   SplitPoints splits{session, history, checkpoints, object_sender};
   // Holds of clients' pieces go one at a time. They are large, and each has most of the next one's.
   std::deque<MarkId> clients_queue;

@@ -28,8 +28,6 @@ constexpr os::Duration kLongestAwaited = 10s;
 constexpr os::Duration kLongestHolderWait = 10min;
 // Each takes up to kRecallWait. A tester is waiting, and the step itself can be saved.
 constexpr int kLooksForWindow = 30;
-// The log ends a run this often by itself.
-constexpr os::Duration kRunInterval = 1s;
 // Clients upload their frames every two seconds.
 constexpr os::Duration kClientDelay = 4s;
 
@@ -50,8 +48,9 @@ MarkJob::MarkJob(MarkContext& context, SpooledMark record)
       session_(context.session),
       record_(std::move(record)),
       attempts_(session_, context.history, context.pool, context.streams, context.object_sender,
-                record_),
+                context.ranges, record_),
       started_(session_.now()) {
+  if (!record_.tail().empty()) lent_tail_ = context.history.lend(format::Object(record_.tail()));
   session_.want_first_base();
   if (!std::exchange(session_.recipe.is_pressed, true)) context.history.grew().notify();
   attempts_.save();
@@ -63,6 +62,7 @@ os::Task<> MarkJob::run() {
   while (!put_off_by_ && phase() != MarkPhase::kDone) {
     co_await follow_up();
     record_.clear_attempt();
+    drop_tail_once_logged();
     record_.set_follow_ups_done(record_.follow_ups_done() + 1);
     attempts_.save();
     co_await attempts_.send_withdrawals();
@@ -75,6 +75,11 @@ bool MarkJob::has_waited(os::Duration time) const {
   const bool is_logged = !record_.unfinished_run().empty() || context_.history.has_logged(step());
   return !is_answered() && session_.now() >= started_ + time && is_logged &&
          !context_.checkpoints.restarting_log();
+}
+
+bool MarkJob::is_late_with_tail(os::Duration time) const {
+  return !is_answered() && !record_.tail().empty() && session_.now() >= started_ + time &&
+         !context_.history.has_logged(step());
 }
 
 bool MarkJob::is_awaited() const {
@@ -163,12 +168,7 @@ os::Task<> MarkJob::wait_for_history() {
   const bool is_running = !record_.unfinished_run().empty();
   while (!is_running && !context_.log.has_passed(step()) && !session_.ended)
     co_await context_.polled.wait();
-  // A run for each press of a backlog would make each hold name hundreds, and answer none sooner.
-  const os::Time regular_run_due = session_.now() + kRunInterval;
-  while (context_.holds.has_backlog() && !is_running && !context_.history.has_logged(step()) &&
-         session_.now() < regular_run_due)
-    co_await context_.history.grew().wait_until(regular_run_due);
-  if (!context_.history.has_logged(step())) context_.log.flush();
+  if (!context_.history.has_logged(step()) && (is_running || !take_tail())) context_.log.flush();
   context_.checkpoints.poll();
   has_waited_for_base_ = context_.checkpoints.restarting_log();
   if (has_waited_for_base_) session_.room.hurry_base();
@@ -176,6 +176,22 @@ os::Task<> MarkJob::wait_for_history() {
   packed_ = session_.now();
   context_.pool.hurry();
   while (!context_.pool.ready()) co_await context_.pool.changed().wait();
+}
+
+bool MarkJob::take_tail() {
+  std::optional<format::Packed> tail = context_.log.tail_with(step());
+  if (!tail) return false;
+  record_.set_tail(tail->objects.front().content());
+  *record_.mutable_tail_piece() = std::move(tail->piece);
+  lent_tail_ = context_.history.lend(std::move(tail->objects.front()));
+  return true;
+}
+
+void MarkJob::drop_tail_once_logged() {
+  if (!context_.history.has_logged(step())) return;
+  record_.clear_tail();
+  record_.clear_tail_piece();
+  lent_tail_.reset();
 }
 
 // A step that has left the spool is only on the recorders that had it. While as many are silent as
@@ -347,7 +363,14 @@ os::Task<> MarkJob::hold_aftermath() {
 
 os::Task<> MarkJob::hold(Hold::Purpose purpose) {
   const Attempts::Draft draft = [this, purpose] {
-    return draft_follow_up(purpose, session_, record_, surviving_pieces());
+    std::vector<Piece> pieces;
+    if (purpose != Hold::SHORTCUT) {
+      const Step first = purpose == Hold::LEAD_UP ? start_of_lead_up(session_, record_) : step();
+      pieces = surviving_pieces(std::min(Step(record_.window_base()), first));
+    } else if (record_.has_shortcut() && !attempts_.is_gone(record_.shortcut())) {
+      pieces.push_back(record_.shortcut());
+    }
+    return draft_follow_up(purpose, session_, record_, std::move(pieces));
   };
   co_await context_.holds.pass(purpose, attempts_.settle(purpose, draft));
 }
@@ -362,8 +385,10 @@ bool MarkJob::has_aftermath() const {
 
 // ---- What the holds are made from ----
 
-std::vector<Piece> MarkJob::surviving_pieces() const {
-  std::vector<Piece> pieces = context_.history.pieces({Piece::BUILD, Piece::BASE, Piece::LOG});
+std::vector<Piece> MarkJob::surviving_pieces(Step from) const {
+  // An earlier base may have to stand in for one that is gone.
+  if (attempts_.anything_gone()) from = Step();
+  std::vector<Piece> pieces = context_.history.pieces_from(from);
   std::erase_if(pieces, [&](const Piece& piece) {
     return piece.kind() != Piece::BUILD && Step(piece.steps().last()) < lost_before_;
   });
@@ -373,14 +398,17 @@ std::vector<Piece> MarkJob::surviving_pieces() const {
   } else if (!record_.unfinished_run().empty()) {
     pieces.push_back(format::pack_run(format::decode_run(record_.unfinished_run())).piece);
   }
+  if (record_.has_tail_piece()) pieces.push_back(record_.tail_piece());
   if (is_answered() && record_.has_shortcut()) pieces.push_back(record_.shortcut());
   std::erase_if(pieces, [&](const Piece& piece) { return attempts_.is_gone(piece); });
   return pieces;
 }
 
 format::WindowPlan MarkJob::plan() const {
-  return format::plan_window(surviving_pieces(), format::to_range(record_.asked()),
-                             context_.reporter.log_account());
+  const format::LogAccount account = context_.reporter.log_account();
+  format::WindowPlan plan = format::plan_window(surviving_pieces(asked().first), asked(), account);
+  // Why it falls short may lie further back.
+  return plan.whole() ? plan : format::plan_window(surviving_pieces(), asked(), account);
 }
 
 }  // namespace tickrec::uplink

@@ -23,6 +23,8 @@ class MarkJob {
   const std::optional<shared_memory::Answer>& put_off_by() const { return put_off_by_; }
   // Whether it is unanswered after `time`, and the spool has all that it needs.
   bool has_waited(os::Duration time) const;
+  // Whether it would have, but that its step is only in its tail.
+  bool is_late_with_tail(os::Duration time) const;
   // Whether a tester may be waiting for its answer, or a re-run for its shortcut.
   bool is_awaited() const;
   // How far the work for its answer has come, from 0 to 1.
@@ -35,6 +37,8 @@ class MarkJob {
   os::Task<> acknowledge();
   bool must_put_off(const protocol::HoldResult& result) const;
   os::Task<> wait_for_history();
+  bool take_tail();
+  void drop_tail_once_logged();
   os::Task<> wait_for_holders_of_step();
   os::Task<> look_for_holders_of_window(Step spooled);
   os::Task<> recall_distant_past();
@@ -51,7 +55,8 @@ class MarkJob {
   os::Task<> hold(format::Hold::Purpose purpose);
   bool has_aftermath() const;
 
-  std::vector<format::Piece> surviving_pieces() const;
+  // With `from`, it may leave out what no window that starts there needs.
+  std::vector<format::Piece> surviving_pieces(Step from = Step()) const;
   format::WindowPlan plan() const;
   MarkId id() const { return MarkId(record_.mark().id()); }
 
@@ -61,6 +66,7 @@ class MarkJob {
   Attempts attempts_;
   MarkUploads uploads_{context_, record_, attempts_};
   std::optional<shared_memory::Answer> put_off_by_;
+  std::shared_ptr<void> lent_tail_;
   bool has_waited_for_base_ = false;
   Step lost_before_;  // Pieces of earlier steps count only if a recorder lists them.
   os::Time started_;

@@ -59,6 +59,8 @@ void Marker::poll(const shared_memory::RoomState& state) {
   double progress = 0;
   for (const auto& [id, job] : jobs_) {
     if (!job.is_answered()) progress = std::max(progress, job.progress());
+    // A copy on the disk is made from the log.
+    if (job.is_late_with_tail(kGraceOfPress / 2)) context_.log.flush();
   }
   session_.room.show_saving(static_cast<uint8_t>(99 * progress));
 }

@@ -13,6 +13,7 @@
 #include "recorder/recorder.hpp"
 #include "sim/universe.hpp"
 #include "simulation/fake_room.hpp"
+#include "simulation/overheard_lists.hpp"
 #include "uplink/uplink.hpp"
 
 namespace tickrec::uplink {
@@ -228,11 +229,12 @@ class TestRig {
     if (name != protocol::Keep().GetTypeName() || reply.at(0) != 0) return;
     const auto kept = format::parse<protocol::Keep::Reply>(reply.substr(1), "a reply");
     if (kept.answer() != protocol::Keep::Reply::HELD) return;
-    const format::Hold hold = format::parse<protocol::Keep>(in.rest(), "a request").hold();
+    const format::Hold hold = lists_.hold_in(format::parse<protocol::Keep>(in.rest(), "a request"));
     held_[hold.id()].hold = hold;
     held_[hold.id()].by.insert(request.to);
   }
 
+  simulation::OverheardLists lists_;
   std::map<Bytes, Held> held_;
   std::optional<sim::Process> process_;
   sim::Process auditor_{universe, "auditor", protocol::Role::kEngineer};

@@ -73,10 +73,11 @@ void Wiretap::on(const Call& /*call*/, const MakeChunks& make, const MakeChunks:
 void Wiretap::on(const Call& call, const Keep& keep, const Keep::Reply& reply) {
   const HoldId id(keep.hold().id());
   const MarkId mark(keep.hold().mark().id());
-  SeenHold& seen =
-      referee_.holds.try_emplace(id, keep.hold(), studio_.universe.now()).first->second;
+  const format::Hold hold = lists_.hold_in(keep);
+  if (hold.pieces_size() != keep.hold().pieces_size()) referee_.reach("a hold named ranges");
+  SeenHold& seen = referee_.holds.try_emplace(id, hold, studio_.universe.now()).first->second;
   seen.asked.insert(call.to);
-  referee_.require(seen.hold.SerializeAsString() == keep.hold().SerializeAsString(),
+  referee_.require(seen.hold.SerializeAsString() == hold.SerializeAsString(),
                    "rule 11: two attempts for mark {} share a hold id", mark);
   if (reply.answer() == Keep::Reply::SHARE_FULL) {
     referee_.reach("a share was full");

@@ -4,6 +4,7 @@
 #include "protocol/directory.pb.h"
 #include "simulation/autopsy.hpp"
 #include "simulation/ledger_tap.hpp"
+#include "simulation/overheard_lists.hpp"
 #include "simulation/referee.hpp"
 
 namespace tickrec::simulation {
@@ -50,6 +51,7 @@ class Wiretap {
 
   Studio& studio_;
   Referee& referee_;
+  OverheardLists lists_;
   LedgerTap ledger_tap_{studio_, referee_};
   std::set<std::pair<Bytes, HoldId>> within_share_;           // By recorder id.
   std::map<MarkId, std::map<os::Address, os::Time>> purged_;  // When each recorder reported it.

@@ -63,7 +63,7 @@ ledger::MarkRow Enroller::row_for(const Copy& copy, int64_t ledger_unix_ms) cons
   hold.clear_session();
   ledger::MarkRow::Window& window = *row.add_windows();
   *window.mutable_hold() = std::move(hold);
-  window.set_bytes(copy.bytes);
+  window.set_bytes(copy.sums.bytes);
   if (copy.made != os::Time::min()) {
     row.set_age_ms((loop_.now() - copy.made) / 1ms);
     row.set_saved_after_unix_ms(ledger_unix_ms - (loop_.now() - copy.made) / 1ms);

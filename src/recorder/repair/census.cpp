@@ -39,7 +39,7 @@ os::Task<> Census::take(const recorder::Holds& here, const Count& count_here,
       sightings[id] = {hold.first_seen, is_short};
       hold.id = id;
       hold.purpose = copy->purpose;
-      hold.bytes = copy->bytes;
+      hold.bytes = copy->sums.bytes;
       hold.from_listing = true;
       if (copy->made != os::Time::min()) hold.made = copy->made;
       unsettled[copy->session][copy->mark].push_back(std::move(hold));

@@ -287,6 +287,11 @@ os::Task<std::vector<os::Address>> Repairer::other_holders(MarkId mark) {
 os::Task<> Repairer::mend(HoldId id) {
   const Copy* copy = store_.holds.find(id);
   if (copy == nullptr) co_return;
+  if (std::vector<format::Object> lists = store_.unwritten(copy->record.lists()); !lists.empty()) {
+    co_await store_.mend(std::move(lists));
+    copy = store_.holds.find(id);
+    if (copy == nullptr) co_return;
+  }
   const std::vector<ObjectId> missing = copy->pins.missing();
   if (!missing.empty()) {
     std::vector<os::Address> holders = co_await other_holders(copy->mark);

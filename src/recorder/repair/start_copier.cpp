@@ -46,7 +46,7 @@ void StartCopier::follow(const format::Hold& hold, const os::Address& to) {
 bool StartCopier::is_held(const Job& job) const {
   Coverage held;
   for (const Copy* copy : store_.holds.of_session(job.session)) {
-    if (copy->mark == job.mark) held.add(copy->coverage);
+    if (copy->mark == job.mark) held.add(copy->sums.coverage);
   }
   return held.restorable().covers(job.steps);
 }

@@ -1,5 +1,6 @@
 #include "recorder/store/holds.hpp"
 
+#include "format/hold_ranges.hpp"
 #include "format/window.hpp"
 #include "protocol/copies.hpp"
 
@@ -35,44 +36,47 @@ void unlist(Index& index, const typename Index::key_type& key, const HoldId& id)
   if (listed->second.empty()) index.erase(listed);
 }
 
+format::Hold without_ranges(format::Hold hold, const SharedLists& lists) {
+  auto next = lists.begin();
+  return format::without_ranges(std::move(hold),
+                                [&](const ObjectId&) { return (*next++)->pieces(); });
+}
+
+std::vector<const Pins*> pins_of(const SharedLists& lists) {
+  std::vector<const Pins*> pins;
+  pins.reserve(lists.size());
+  for (const auto& list : lists) pins.push_back(&list->pins);
+  return pins;
+}
+
 }  // namespace
 
-HoldRecord::HoldRecord(const format::Hold& hold, const ObjectTable& objects)
-    : objects_(objects), payload_bytes_(hold.ByteSizeLong()) {
-  format::Hold abridged = hold;
-  for (format::Piece& piece : *abridged.mutable_pieces()) {
-    Bytes numbers;
-    for (const Bytes& id : piece.objects())
-      ByteWriter(numbers).fixed(objects.number_of(ObjectId(id)).value());
-    piece.clear_objects();
-    piece.add_objects(std::move(numbers));
-    ByteWriter(abridged_pieces_).sized(piece.SerializeAsString());
-  }
-  abridged_pieces_.shrink_to_fit();
-  abridged.clear_pieces();
-  without_pieces_ = abridged.SerializeAsString();
+HoldRecord::HoldRecord(const format::Hold& hold, SharedLists lists, const ObjectTable& objects)
+    : objects_(objects), lists_(std::move(lists)), payload_bytes_(hold.ByteSizeLong()) {
+  format::Hold rest = hold;
+  for (format::Piece& piece : *rest.mutable_pieces()) pieces_.add(std::move(piece), objects);
+  pieces_.shrink();
+  rest.clear_pieces();
+  without_pieces_ = rest.SerializeAsString();
 }
 
-format::Piece HoldRecord::unabridge(BytesView abridged) const {
-  auto piece = format::parse<format::Piece>(abridged, "a piece");
-  const Bytes numbers = std::move(*piece.mutable_objects(0));
-  piece.clear_objects();
-  for (ByteReader in(numbers); !in.done();)
-    piece.add_objects(objects_.at(in.fixed<ObjectNumber>()).id.bytes());
-  return piece;
-}
-
-format::Hold HoldRecord::hold() const {
+format::Hold HoldRecord::as_stored() const {
   auto hold = format::parse<format::Hold>(without_pieces_, "a hold");
-  for (ByteReader in(abridged_pieces_); !in.done();) *hold.add_pieces() = unabridge(in.sized());
+  for (format::Piece& piece : pieces_.unpack(objects_)) *hold.add_pieces() = std::move(piece);
   return hold;
 }
 
+format::Hold HoldRecord::hold() const { return without_ranges(as_stored(), lists_); }
+
 std::vector<format::Piece> HoldRecord::new_pieces(Seen& seen) const {
   std::vector<format::Piece> pieces;
-  for (ByteReader in(abridged_pieces_); !in.done();) {
-    const BytesView abridged = in.sized();
-    if (seen.insert(abridged).second) pieces.push_back(unabridge(abridged));
+  for (format::Piece& piece : pieces_.unpack(objects_, &seen)) {
+    if (piece.kind() != format::Piece::RANGE) {
+      pieces.push_back(std::move(piece));
+      continue;
+    }
+    const auto list = std::ranges::find(lists_, ObjectId(piece.objects(0)), &PieceList::id);
+    std::ranges::move((*list)->pieces(), std::back_inserter(pieces));
   }
   return pieces;
 }
@@ -89,23 +93,17 @@ Bytes Receipt::encode() const {
   return payload;
 }
 
-Copy::Copy(const format::Hold& hold, ObjectTable& objects)
+Copy::Copy(const format::Hold& hold, const SharedLists& lists, ObjectTable& objects)
     : id(hold.id()),
       mark(hold.mark().id()),
       session(hold.session().id()),
       purpose(hold.purpose()),
-      pins(objects, hold),
-      record(hold, objects),
-      summary(summarise(hold)),
-      reach{Step(UINT64_MAX), Step()} {
+      pins(objects, hold, pins_of(lists)),
+      record(hold, lists, objects),
+      summary(summarise(hold)) {
   receipt.content.hold = id;
-  for (const format::Piece& piece : hold.pieces()) {
-    const StepRange steps = format::to_range(piece.steps());
-    coverage.add(piece.kind(), steps);
-    bytes += piece.bytes();
-    if (piece.kind() == format::Piece::BUILD) continue;
-    reach = reach.spanning(steps);
-  }
+  for (const auto& list : lists) sums.add(list->sums);
+  for (const format::Piece& piece : hold.pieces()) sums.add(piece);
 }
 
 uint64_t Copy::record_footprint() const {
@@ -119,13 +117,15 @@ uint64_t Copy::own_bytes() const {
   return sum;
 }
 
-Copy& Holds::reserve(const format::Hold& hold, const Bytes& payload) {
+Copy& Holds::reserve(const format::Hold& hold, const SharedLists& lists, const Bytes& payload) {
   require_same_session(hold);
   Copy* copy = find(HoldId(hold.id()));
   if (copy == nullptr) {
-    copy = &add(hold);
+    copy = &add(hold, lists);
     progressed_.notify();
-  } else if (copy->record.encode() != payload) {
+  } else if (copy->record.encode() != payload &&
+             // An older release has stored it with no ranges.
+             copy->hold().SerializeAsString() != without_ranges(hold, lists).SerializeAsString()) {
     fail(Cause::kInvalid, "hold {} is already here with other content; use a new id", copy->id);
   }
   copy->expires = loop_.now() + kReservationLife;
@@ -142,7 +142,7 @@ void Holds::set_state(Copy& copy, Copy::State state) {
   if (state == Copy::State::kDamaged) damaged_.insert(copy.id);
   if (state == Copy::State::kComplete) {
     if (const auto sum = coverages_.find(copy.session); sum != coverages_.end())
-      sum->second.add(copy.coverage);
+      sum->second.add(copy.sums.coverage);
     progressed_.notify();
   } else {
     coverages_.erase(copy.session);
@@ -275,10 +275,11 @@ void Holds::adopt_erasure(const Place& place, BytesView payload) {
   add_erasure(payload).settle(place);
 }
 
-void Holds::adopt(const format::Hold& hold, const Place& place, const FoundReceipt* receipt) {
+void Holds::adopt(const format::Hold& hold, const SharedLists& lists, const Place& place,
+                  const FoundReceipt* receipt) {
   if (erasures_.contains({place.segment->id(), place.offset})) return;
   if (copies_.contains(HoldId(hold.id()))) return;
-  Copy& copy = add(hold);
+  Copy& copy = add(hold, lists);
   if (receipt == nullptr && !copy.pins.present()) {
     copy.expires = os::Time::min();  // A reservation that the restart cut short.
     return;
@@ -322,7 +323,7 @@ const Coverage& Holds::coverage_of(const SessionId& session) const {
   const auto [sum, is_new] = coverages_.try_emplace(session);
   if (!is_new) return sum->second;
   for (const Copy* copy : of_session(session)) {
-    if (copy->state == Copy::State::kComplete) sum->second.add(copy->coverage);
+    if (copy->state == Copy::State::kComplete) sum->second.add(copy->sums.coverage);
   }
   return sum->second;
 }
@@ -366,8 +367,8 @@ void Holds::require_same_session(const format::Hold& hold) const {
   }
 }
 
-Copy& Holds::add(const format::Hold& hold) {
-  Copy& copy = copies_.try_emplace(HoldId(hold.id()), hold, objects_).first->second;
+Copy& Holds::add(const format::Hold& hold, const SharedLists& lists) {
+  Copy& copy = copies_.try_emplace(HoldId(hold.id()), hold, lists, objects_).first->second;
   copy.arrived = loop_.now();
   by_mark_[copy.mark].insert(copy.id);
   by_session_[copy.session].insert(copy.id);

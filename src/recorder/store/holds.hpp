@@ -7,32 +7,32 @@
 #include <vector>
 
 #include "recorder/store/changes.hpp"
-#include "recorder/store/coverage.hpp"
-#include "recorder/store/objects.hpp"
+#include "recorder/store/piece_lists.hpp"
 
 namespace tickrec::recorder {
 
-// A hold as it is stored. In memory it names its objects by number, so they must stay pinned.
+// A hold as it is stored, with its ranges. Its objects must stay pinned.
 class HoldRecord final : public Rewritable {
  public:
-  HoldRecord(const format::Hold& hold, const ObjectTable& objects);
+  HoldRecord(const format::Hold& hold, SharedLists lists, const ObjectTable& objects);
 
+  // With every piece named.
   format::Hold hold() const;
-  // Those of its pieces that are not `seen`, to which it adds views of this record. The holds of a
-  // long session name the same pieces thousands of times, and to unpack them all takes seconds.
-  using Seen = boost::unordered_flat_set<BytesView, std::hash<BytesView>>;
+  // Those of them that are not `seen`, as for NumberedPieces.
+  using Seen = NumberedPieces::Seen;
   std::vector<format::Piece> new_pieces(Seen& seen) const;
+  const SharedLists& lists() const { return lists_; }
   uint32_t payload_bytes() const { return payload_bytes_; }
   EntryKind entry_kind() const override { return EntryKind::kHold; }
-  Bytes encode() const override { return hold().SerializeAsString(); }
+  Bytes encode() const override { return as_stored().SerializeAsString(); }
 
  private:
-  format::Piece unabridge(BytesView abridged) const;
+  format::Hold as_stored() const;
 
   const ObjectTable& objects_;
   Bytes without_pieces_;
-  // Each after its length. It has one "object": all its numbers, end to end.
-  Bytes abridged_pieces_;
+  NumberedPieces pieces_;
+  SharedLists lists_;
   uint32_t payload_bytes_;
 };
 
@@ -60,7 +60,7 @@ struct Copy {
     kDamaged,  // It was held, and has lost an object. What it still has stays pinned.
   };
 
-  Copy(const format::Hold& hold, ObjectTable& objects);
+  Copy(const format::Hold& hold, const SharedLists& lists, ObjectTable& objects);
   format::Hold hold() const { return record.hold(); }
   bool reserved() const { return state == State::kReserved; }
   // As far as is known, without a look at the disk.
@@ -83,10 +83,8 @@ struct Copy {
   // The record is synced beside its objects, and a power loss may keep it without them. A receipt
   // follows, with no wait for its sync, to tell a copy that was damaged from one never made.
   Receipt receipt;
-  Bytes summary;  // The hold as an inventory lists it.
-  Coverage coverage;
-  StepRange reach;     // Of all its pieces but the build.
-  uint64_t bytes = 0;  // Of its pieces, shared or not.
+  Bytes summary;   // The hold as an inventory lists it.
+  PieceSums sums;  // Shared or not.
 
   State state = State::kReserved;
   os::Time expires;                       // Of a reservation.
@@ -106,7 +104,7 @@ class Holds {
 
   // Finds the copy or reserves one, renews its reservation, and cancels its leaving. `payload` is
   // the serialised `hold`, which must be valid.
-  Copy& reserve(const format::Hold& hold, const Bytes& payload);
+  Copy& reserve(const format::Hold& hold, const SharedLists& lists, const Bytes& payload);
   void set_state(Copy& copy, Copy::State state);
   void set_leaving(Copy& copy, std::optional<uint64_t> nonce);
   // It is held as before, but for five minutes, or until a restart, counts only in
@@ -126,7 +124,8 @@ class Holds {
   // For recovery: all erasures first, then the holds, each with its newest receipt or null.
   void adopt_erasure(const Place& place, BytesView payload);
   using FoundReceipt = std::pair<Place, Receipt::Content>;
-  void adopt(const format::Hold& hold, const Place& place, const FoundReceipt* receipt);
+  void adopt(const format::Hold& hold, const SharedLists& lists, const Place& place,
+             const FoundReceipt* receipt);
 
   Copy* find(const HoldId& id);
   const Copy* find(const HoldId& id) const;
@@ -165,7 +164,7 @@ class Holds {
   using Erased = std::pair<SegmentId, uint32_t>;  // Where a dropped copy's record still lies.
 
   void require_same_session(const format::Hold& hold) const;
-  Copy& add(const format::Hold& hold);
+  Copy& add(const format::Hold& hold, const SharedLists& lists);
   void drop_useless_splits();
   void review_share(Copy& copy);
   void review_bin(const MarkId& mark);

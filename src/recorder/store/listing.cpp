@@ -34,7 +34,7 @@ Pieces gather(const Store& store, const SessionId& id, StepRange steps) {
   HoldRecord::Seen seen;
   for (const Copy* copy : store.holds.of_session(id)) {
     const bool has_build = !pieces.empty() && pieces.begin()->first.first == Piece::BUILD;
-    if (has_build && !copy->reach.overlaps(steps)) continue;
+    if (has_build && !copy->sums.reach.overlaps(steps)) continue;
     for (const Piece& piece : copy->record.new_pieces(seen)) {
       const bool wanted =
           piece.kind() == Piece::BUILD || format::to_range(piece.steps()).overlaps(steps);
@@ -132,7 +132,7 @@ protocol::ListHolds::Reply compressed(const protocol::ListHolds::Reply& reply) {
 protocol::HoldEntry describe(const Copy& copy, os::Time now) {
   protocol::HoldEntry entry;
   *entry.mutable_hold() = format::parse<format::Hold>(copy.summary, "a hold");
-  entry.set_bytes(copy.bytes);
+  entry.set_bytes(copy.sums.bytes);
   entry.set_leaving(copy.leaving_nonce.has_value());
   entry.set_damaged(copy.state == Copy::State::kDamaged);
   entry.set_second_hand(!copy.within_share);

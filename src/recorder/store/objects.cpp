@@ -171,6 +171,11 @@ uint32_t ObjectTable::pins_within_share(const StoredObject& object) const {
 }
 
 void ObjectTable::change_held_pins(StoredObject& object, int all, int outside_share) {
+  // Most of a hold's objects are in other holds too, and then no total changes.
+  if (outside_share == 0 && object.held_pins > 1 && pins_within_share(object) > 1) {
+    object.held_pins += all;
+    return;
+  }
   count(object, -1);
   object.held_pins += all;
   if (outside_share != 0) {
@@ -194,9 +199,19 @@ Pins::Pins(ObjectTable& table, const Piece& piece)
   finish(numbers);
 }
 
-Pins::Pins(ObjectTable& table, const format::Hold& hold)
+Pins::Pins(ObjectTable& table, std::span<const Piece> pieces)
+    : table_(table), strength_(Strength::kEvictable) {
+  std::vector<ObjectNumber> numbers;
+  for (const Piece& piece : pieces) add(piece, numbers);
+  finish(numbers);
+}
+
+Pins::Pins(ObjectTable& table, const format::Hold& hold, std::span<const Pins* const> listed)
     : table_(table), strength_(Strength::kHeld) {
   std::vector<ObjectNumber> numbers;
+  for (const Pins* pins : listed) {
+    for (const ObjectNumber number : pins->numbers()) add(number, numbers);
+  }
   for (const Piece& piece : hold.pieces()) add(piece, numbers);
   finish(numbers);
 }
@@ -235,6 +250,15 @@ void Pins::finish(const std::vector<ObjectNumber>& numbers) {
   for (const ObjectNumber number : numbers) table_.change(number).being_pinned = false;
 }
 
+bool Pins::add(ObjectNumber number, std::vector<ObjectNumber>& numbers) {
+  StoredObject& object = table_.change(number);
+  if (std::exchange(object.being_pinned, true)) return false;
+  ++object.pins;
+  if (strength_ == Strength::kHeld) table_.change_held_pins(object, 1, 0);
+  numbers.push_back(number);
+  return true;
+}
+
 void Pins::add(const Piece& piece, std::vector<ObjectNumber>& numbers) {
   uint64_t unexplained_bytes = piece.bytes();
   std::vector<StoredObject*> unseen;
@@ -242,11 +266,9 @@ void Pins::add(const Piece& piece, std::vector<ObjectNumber>& numbers) {
     const ObjectNumber number = table_.find_or_add(ObjectId(id));
     StoredObject& object = table_.change(number);
     unexplained_bytes -= std::min<uint64_t>(unexplained_bytes, object.content_bytes);
-    if (std::exchange(object.being_pinned, true)) continue;
-    if (object.pins++ == 0) object.kind = piece.kind();
-    if (strength_ == Strength::kHeld) table_.change_held_pins(object, 1, 0);
+    if (!add(number, numbers)) continue;
+    if (object.pins == 1) object.kind = piece.kind();
     if (!object.placed() && object.content_bytes == 0) unseen.push_back(&object);
-    numbers.push_back(number);
   }
   // A reservation counts in the share before its objects are here to be measured.
   for (StoredObject* object : unseen) {

@@ -107,7 +107,9 @@ class Pins {
  public:
   // The pieces must be valid.
   Pins(ObjectTable& table, const format::Piece& piece);
-  Pins(ObjectTable& table, const format::Hold& hold);
+  Pins(ObjectTable& table, std::span<const format::Piece> pieces);
+  // With all that `listed` pin.
+  Pins(ObjectTable& table, const format::Hold& hold, std::span<const Pins* const> listed);
   Pins(Pins&& other) noexcept;
   ~Pins();
 
@@ -137,6 +139,8 @@ class Pins {
   static constexpr size_t kFew = 2;
 
   void add(const format::Piece& piece, std::vector<ObjectNumber>& numbers);
+  // False if it has the object already.
+  bool add(ObjectNumber number, std::vector<ObjectNumber>& numbers);
   void finish(const std::vector<ObjectNumber>& numbers);
   std::vector<Place> places_unless(bool (Resident::*state)() const) const;
 

@@ -3,6 +3,7 @@
 #include "base/limits.hpp"
 #include "base/mark_id.hpp"
 #include "format/checkpoint.hpp"
+#include "format/hold_ranges.hpp"
 #include "format/recipe.hpp"
 #include "protocol/hold_secret.hpp"
 #include "protocol/session_key.hpp"
@@ -53,15 +54,45 @@ void check_piece(const Piece& piece) {
   for (const Bytes& id : piece.objects()) check_id<ObjectId>(id);
 }
 
+void check_streamed(const Piece& piece) {
+  check_piece(piece);
+  if (piece.kind() == Piece::RANGE) fail(Cause::kInvalid, "only a hold may name a range");
+}
+
+void check_held(const Piece& piece) {
+  check_piece(piece);
+  if (piece.kind() == Piece::RECIPE) fail(Cause::kInvalid, "no hold may rest on a recipe");
+  if (piece.kind() == Piece::RANGE && piece.objects_size() > 1)
+    fail(Cause::kInvalid, "a range has only one list");
+}
+
 }  // namespace
+
+std::vector<Piece> checked_list(const format::Object& list) {
+  std::vector<Piece> pieces;
+  try {
+    pieces = format::unpack_list(list.content());
+  } catch (const Error& error) {
+    fail(Cause::kInvalid, "{}", error.what());
+  }
+  for (const Piece& piece : pieces) {
+    check_held(piece);
+    if (piece.kind() == Piece::RANGE) fail(Cause::kInvalid, "a range cannot list another");
+  }
+  if (format::pack_list(pieces).id() != list.id())
+    fail(Cause::kInvalid, "this recorder would not write that list so; name every piece");
+  return pieces;
+}
+
+void check_hold_size(uint64_t bytes) { limits::check_bytes("the hold", bytes, kHoldBytes); }
 
 void check(const Caller& caller, const protocol::Store& request) {
   caller.require_writer_of(SessionId(request.session().id()), protocol::kServers);
   require_session_key(caller, SessionId(request.session().id()), request.session_key());
   check_session(request.session());
   if (request.repair() || request.age_ms() > 0) caller.require(protocol::kServers, "repair");
-  for (const Piece& piece : request.pieces()) check_piece(piece);
-  for (const Piece& piece : request.to_sync()) check_piece(piece);
+  for (const Piece& piece : request.pieces()) check_streamed(piece);
+  for (const Piece& piece : request.to_sync()) check_streamed(piece);
 }
 
 void check(const Caller& caller, const protocol::Keep& request) {
@@ -76,11 +107,10 @@ void check(const Caller& caller, const protocol::Keep& request) {
   }
   limits::check_bytes("the note", hold.mark().note().size(), limits::kNoteBytes);
   limits::check_bytes("the mark", hold.mark().ByteSizeLong(), kMarkBytes);
-  limits::check_bytes("the hold", hold.ByteSizeLong(), kHoldBytes);
-  for (const Piece& piece : hold.pieces()) {
-    check_piece(piece);
-    if (piece.kind() == Piece::RECIPE) fail(Cause::kInvalid, "no hold may rest on a recipe");
-  }
+  uint64_t bytes = hold.ByteSizeLong();
+  for (const Bytes& list : request.lists()) bytes += list.size();
+  check_hold_size(bytes);
+  for (const Piece& piece : hold.pieces()) check_held(piece);
 }
 
 void check(const Caller& caller, const protocol::Remake& request) {

@@ -17,6 +17,11 @@ void check(const protocol::Caller& caller, const protocol::Append& request);
 void check(const protocol::Caller& caller, const protocol::Remake& request);
 
 // Takes the contents out of a request, and works out their ids.
+// The pieces in the list that a RANGE piece names. Throws kInvalid.
+std::vector<format::Piece> checked_list(const format::Object& list);
+// Throws kInvalid if a hold would be too large with every piece named.
+void check_hold_size(uint64_t bytes);
+
 std::vector<format::Object> take_objects(google::protobuf::RepeatedPtrField<Bytes>& contents);
 
 template <typename IdType>

@@ -2,6 +2,7 @@
 
 #include "base/log.hpp"
 #include "base/text.hpp"
+#include "format/hold_ranges.hpp"
 #include "format/remakeable.hpp"
 #include "protocol/copies.hpp"
 #include "recorder/store/recovery.hpp"
@@ -34,7 +35,8 @@ constexpr size_t kReviewsPerTurn = 1000;
 
 // How much of the share a hold must leave free. A window often shares its base and costs little,
 // so windows would fit long after their shortcuts did not, and those marks be slow to re-run.
-uint64_t kept_for_shortcuts(const format::Hold& hold, uint64_t share_bytes) {
+uint64_t kept_for_shortcuts(const format::Hold& hold, const SharedLists& lists,
+                            uint64_t share_bytes) {
   constexpr uint64_t kWorlds = 4;
   constexpr uint64_t kMostPercent = 5;
   if (hold.purpose() == format::Hold::SHORTCUT) return 0;
@@ -43,6 +45,7 @@ uint64_t kept_for_shortcuts(const format::Hold& hold, uint64_t share_bytes) {
   for (const format::Piece& piece : hold.pieces()) {
     if (piece.kind() == format::Piece::BASE) world_bytes = std::max(world_bytes, piece.bytes());
   }
+  for (const auto& list : lists) world_bytes = std::max(world_bytes, list->sums.largest_base_bytes);
   return kWorlds * std::min(world_bytes, share_bytes / 100 * kMostPercent / kWorlds);
 }
 
@@ -51,6 +54,7 @@ uint64_t kept_for_shortcuts(const format::Hold& hold, uint64_t share_bytes) {
 // One Keep call.
 struct Store::Attempt {
   format::Hold hold;
+  SharedLists lists;
   Bytes payload;
   std::vector<format::Object> objects;
   bool repair;
@@ -70,6 +74,7 @@ Store::Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, doub
              os::Duration tombstone_recency)
     : volume(host, folder, budget_bytes),
       objects(volume),
+      lists(objects),
       history(host.loop, volume, objects, changes),
       tombstones(host, folder, volume, changes),
       holds(host.loop, volume, objects, changes),
@@ -214,13 +219,42 @@ os::Task<> Store::sync_streamed(std::span<const format::Object> latest) {
   synced_bytes_ = std::max(synced_bytes_, streamed_bytes);
 }
 
+// Rule 45. It is stored by its ranges, whether or not it came so.
+bool Store::take_hold(Keep& request, Attempt& attempt) {
+  format::RangedHold ranged = format::with_ranges(std::move(*request.mutable_hold()));
+  std::ranges::move(take_objects(*request.mutable_lists()), std::back_inserter(ranged.lists));
+  SharedLists offered;
+  for (const format::Object& list : ranged.lists) offered.push_back(lists.add(list));
+  std::optional<SharedLists> named = lists.of(ranged.hold);
+  if (!named) return false;
+  attempt.lists = std::move(*named);
+  attempt.hold = std::move(ranged.hold);
+  attempt.payload = attempt.hold.SerializeAsString();
+  uint64_t bytes = attempt.payload.size();
+  for (const auto& list : attempt.lists) bytes += list->object_bytes;
+  check_hold_size(bytes);
+  return true;
+}
+
+std::vector<format::Object> Store::unwritten(const SharedLists& named) const {
+  std::vector<format::Object> found;
+  for (const auto& list : named) {
+    if (!objects.has(list->id)) found.push_back(list->object());
+  }
+  return found;
+}
+
 os::Task<Keep::Reply> Store::keep(Keep request) {
   note_room();
   Attempt attempt;
+  if (!take_hold(request, attempt)) {
+    Keep::Reply reply;
+    reply.set_answer(Keep::Reply::MISSING);
+    reply.set_lacks_lists(true);
+    co_return reply;
+  }
   attempt.objects = take_objects(*request.mutable_objects());
-  attempt.payload = request.hold().SerializeAsString();
-  attempt.most_held_bytes = most_held_bytes(request);
-  attempt.hold = std::move(*request.mutable_hold());
+  attempt.most_held_bytes = most_held_bytes(request, attempt);
   attempt.repair = request.repair();
   attempt.may_prove_spare = request.repair() && request.may_prove_spare();
   attempt.yields = request.repair() && request.yields();
@@ -314,15 +348,16 @@ Store::Progress Store::advance(Attempt& attempt) {
   if (attempt.archive_generation != tombstones.archive.generation() &&
       holds.find(HoldId(hold.id())) == nullptr)
     return consult_archive(attempt);
-  Copy& copy = holds.reserve(hold, attempt.payload);
+  Copy& copy = holds.reserve(hold, attempt.lists, attempt.payload);
   if (copy.reserved() || !attempt.repair) holds.set_outside_share(copy, attempt.may_prove_spare);
   if (std::optional<Progress> obstacle = admit(copy, attempt)) return std::move(*obstacle);
 
   if (std::vector<Place> unverified = copy.pins.unverified(); !unverified.empty()) {
     return volume.verify(std::move(unverified));
   }
-  const uint64_t bytes =
-      objects.cost(attempt.objects) + (copy.record.placed() ? 0 : attempt.payload.size());
+  const std::vector<format::Object> new_lists = unwritten(copy.record.lists());
+  const uint64_t bytes = objects.cost(attempt.objects) + objects.cost(new_lists) +
+                         (copy.record.placed() ? 0 : attempt.payload.size());
   if (!reclaimer.has_room(bytes, Reclaimer::Writer::kHold)) {
     if (!attempt.disk_is_full) return seek_room(attempt, bytes);
     const uint64_t lacking_bytes = volume.used_bytes() + bytes - volume.capacity().for_holds();
@@ -331,8 +366,9 @@ Store::Progress Store::advance(Attempt& attempt) {
       purged_in_vain_for_bytes_ = bytes;
     return progress;
   }
-  objects.put(attempt.objects,
-              attempt.repair ? ObjectTable::Arrival::kRepair : ObjectTable::Arrival::kHold);
+  const auto arrival = attempt.repair ? ObjectTable::Arrival::kRepair : ObjectTable::Arrival::kHold;
+  objects.put(attempt.objects, arrival);
+  objects.put(new_lists, arrival);
   // Until now, the size of what was missing was an estimate.
   if (std::optional<Progress> obstacle = admit(copy, attempt)) return std::move(*obstacle);
   if (!copy.pins.present()) return Keep::Reply::MISSING;
@@ -375,10 +411,11 @@ os::Task<> Store::consult_archive(Attempt& attempt) {
   if (!ending.tombstones().empty()) co_await append(std::move(ending));
 }
 
-uint64_t Store::most_held_bytes(const Keep& request) const {
-  const uint64_t most = request.repair()
-                            ? volume.capacity().repair_share()
-                            : share_bytes() - kept_for_shortcuts(request.hold(), share_bytes());
+uint64_t Store::most_held_bytes(const Keep& request, const Attempt& attempt) const {
+  const uint64_t most =
+      request.repair()
+          ? volume.capacity().repair_share()
+          : share_bytes() - kept_for_shortcuts(attempt.hold, attempt.lists, share_bytes());
   if (request.up_to_percent() == 0) return most;
   return std::min(most, share_bytes() / 100 * std::min(request.up_to_percent(), 100U));
 }
@@ -387,10 +424,10 @@ uint64_t Store::most_held_bytes(const Keep& request) const {
 std::optional<Store::Progress> Store::admit(Copy& copy, Attempt& attempt) {
   if (copy.within_share || (attempt.repair && !copy.reserved())) return std::nullopt;
   const bool fits = holds.held_bytes() <= attempt.most_held_bytes;
-  if (!attempt.repair && !copy.follows_up() && copy.bytes <= attempt.most_held_bytes) {
+  if (!attempt.repair && !copy.follows_up() && copy.sums.bytes <= attempt.most_held_bytes) {
     // Its maker waits a moment for a gateway to make room.
-    if (!fits && copy.bytes > largest_window_.get()) changes.hurry();
-    largest_window_.note(copy.bytes);
+    if (!fits && copy.sums.bytes > largest_window_.get()) changes.hurry();
+    largest_window_.note(copy.sums.bytes);
   }
   if (!fits) return refuse(copy);
   const uint64_t for_presses =

@@ -43,6 +43,8 @@ class Store {
   os::Task<> add_made_base(SessionId id, format::Packed first_base);
   // Writes objects that copies have lost. verify() then makes those complete again.
   os::Task<> mend(std::vector<format::Object> found);
+  // Those of a hold's lists that are not on the disk.
+  std::vector<format::Object> unwritten(const SharedLists& named) const;
   // Reads what has not been read since boot, syncs what is new, and reviews each copy.
   os::Task<> verify(std::vector<HoldId> ids);
   // Retracts every piece and copy that has lost an object. It also happens by itself, within a
@@ -74,6 +76,7 @@ class Store {
   Changes changes;
   Volume volume;
   ObjectTable objects;
+  PieceLists lists;
   History history;
   Tombstones tombstones;
   Holds holds;
@@ -90,13 +93,15 @@ class Store {
   // Returns whether their writer should now wait for a sync.
   bool note_streamed(uint64_t bytes);
   os::Task<> sync_streamed(std::span<const format::Object> latest);
+  // False if it lacks a list.
+  bool take_hold(protocol::Keep& request, Attempt& attempt);
   Progress advance(Attempt& attempt);
   os::Task<> seek_room(Attempt& attempt, uint64_t bytes);
   os::Task<> consult_archive(Attempt& attempt);
   uint64_t room_for_holds_bytes() const;
   uint64_t room_beside_ledger_bytes() const;
   void note_room();
-  uint64_t most_held_bytes(const protocol::Keep& request) const;
+  uint64_t most_held_bytes(const protocol::Keep& request, const Attempt& attempt) const;
   // Nothing, if the copy fits.
   std::optional<Progress> admit(Copy& copy, Attempt& attempt);
   Progress take_from_bin(Copy& copy, Attempt& attempt, uint64_t lacking_bytes,
