@@ -225,6 +225,9 @@ class Transfer {
       holder.rests_until = host_.loop.now() + kPauseAfterFailure;
     } else {
       note_reply(holder, request);
+      log::debug("fetched", "from", holder.address, "objects", request.places.size(), "lacked",
+                 std::ranges::count_if(reply->objects(), &Bytes::empty), "bytes",
+                 reply->ByteSizeLong(), "ms", *holder.last_reply_took / 1ms);
     }
     for (int i = 0; i < std::ssize(request.places); ++i) {
       const auto found = remaining_.find(request.places[i]);

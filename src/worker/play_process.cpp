@@ -14,6 +14,7 @@
 #include "base/process_time.hpp"
 #include "rerun/remote/trial_request.hpp"
 #include "rerun/trial/memory_turn.hpp"
+#include "worker/opening_story.hpp"
 
 namespace tickrec::worker {
 namespace {
@@ -78,8 +79,9 @@ schedule::Play::Usage usage_of(pid_t pid) {
   return {std::chrono::duration_cast<os::Duration>(cpu), time_denied_to(pid)};
 }
 
-rerun::PlayWatcher watcher_that_sends() {
-  const auto on_steps = [next = os::Time()](uint64_t steps) mutable {
+rerun::PlayWatcher watcher_that_sends(OpeningStory& story) {
+  const auto on_steps = [&story, next = os::Time()](uint64_t steps) mutable {
+    story.end();
     const os::Time now = std::chrono::steady_clock::now();
     if (now < next) return;
     next = now + kPauseBetweenReports;
@@ -114,13 +116,14 @@ rerun::TrialResult play(PlayInput input) {
   // The caller names the recorders, so they are shown only the caller's own token.
   settings.credentials.token = input.token();
   settings.cache = input.cache();
+  OpeningStory story;
   os::RealHost real(settings.credentials);
   protocol::Gateways gateways(real.host(), {input.gateways().begin(), input.gateways().end()});
   protocol::Directory directory(real.host(), gateways, settings);
   rerun::Cluster cluster{real, gateways, directory};
   if (!input.cache().empty()) cluster.cache.emplace(input.cache());
   return rerun::carry_out(request, std::move(*input.mutable_patched()), cluster,
-                          watcher_that_sends());
+                          watcher_that_sends(story));
 }
 
 }  // namespace
