@@ -30,6 +30,8 @@ constexpr double kWeightOfEstimate = 0.05;
 constexpr double kWorthALook = 0.85;
 // Others will join its line too. A play that can be split does better to start on a slower core.
 constexpr int kDoubtOfABusyWorker = 2;
+// A play that would take so many times as long for its segment as another is withdrawn.
+constexpr double kClearlySlower = 1.5;
 // For withdrawals to leave, since the process may be about to end.
 constexpr os::Duration kTimeToSend = 1ms;
 
@@ -306,7 +308,8 @@ bool Dealer::cover(const Table& table, size_t uncovered) {
     return hand.is_lost() && hand.next() <= uncovered && uncovered < hand.end();
   };
   has_tried_all_ = failures_[uncovered] + workers_where(has_lost_it).size() >= kMostFailures;
-  if (has_tried_all_ || scout_.is_refreshing()) return false;
+  // A play that waits for a core is moved if the news is better, so it need not wait for that.
+  if (has_tried_all_ || (scout_.is_refreshing() && !waits_for_cores())) return false;
   const std::set<os::Address> lost = workers_where(&Hand::is_lost);
   for (const WorkerLoad& worker : scout_.known()) {
     if (course_.size() > 1 && !worker.plays_segments()) scout_.rule_out(worker.address());
@@ -418,13 +421,19 @@ void Dealer::look_for_cores(Table& now, double finish, size_t room) {
   if (plan_for(now).finish < finish * kWorthALook) scout_.look_at(std::move(prospects));
 }
 
-// Its wait costs nothing, and may end sooner than its worker thinks.
-bool Dealer::may_yet_help(const Table& table, const Hand& hand) const {
+// For a play that the plan has no use for. A wait costs nothing, and may end sooner than its worker
+// thinks. One that has begun would often be dealt again once the estimates have wavered back.
+bool Dealer::may_yet_help(const Table& table, const Plan& plan, size_t place) const {
+  const Hand& hand = *table.seats[place]->hand;
   const auto is_at_it = [&](const Seat* other) {
-    return other->hand->state() != Progress::WAITING && other->hand->next() == hand.first();
+    return other->hand.get() != &hand && other->hand->state() != Progress::WAITING &&
+           other->hand->next() == hand.next();
   };
-  return waits_for_cores() && hand.state() == Progress::WAITING &&
-         !course_.is_finished(hand.first()) && std::ranges::none_of(table.seats, is_at_it);
+  if (course_.is_finished(hand.next()) || std::ranges::any_of(table.seats, is_at_it)) return false;
+  if (hand.state() == Progress::WAITING) return waits_for_cores();
+  const Runner& runner = table.runners[place];
+  const double finish = runner.lead + (table.legs[hand.next()].work - runner.done) / runner.speed;
+  return finish < kClearlySlower * plan.finishes[hand.next()];
 }
 
 void Dealer::steer(const Table& table, const Plan& plan) {
@@ -450,7 +459,8 @@ void Dealer::steer(const Table& table, const Plan& plan) {
       if (has_taken_over(place)) break;
       end = place + 1;
     }
-    if (end == hand.next() && may_yet_help(table, hand)) continue;
+    if (end == hand.next() && may_yet_help(table, plan, runner))
+      end = hand.state() == Progress::WAITING ? hand.end() : end + 1;
     if (end == hand.next()) end = hand.first();
     if (end != hand.end()) {
       log::debug("play steered", "worker", hand.worker().address(), "next", hand.next(), "end", end,

@@ -62,7 +62,7 @@ class Dealer {
   bool waits_for_cores() const;
   double finish_of_a_segment(Core core) const;
   std::vector<WorkerLoad> best_cores(size_t most, bool may_wait) const;
-  bool may_yet_help(const Table& table, const Hand& hand) const;
+  bool may_yet_help(const Table& table, const Plan& plan, size_t place) const;
   void steer(const Table& table, const Plan& plan);
   Seat& start(const WorkerLoad& worker, size_t first, size_t end, Dealing dealing);
   os::Task<> await_later_starts();

@@ -106,13 +106,15 @@ os::Task<> Hand::keep_following() {
   for (;;) {
     const os::Time asked = host_.loop.now();
     const os::Duration wait = ping_wait();
+    const Progress::State known = state();
     StillWaiting ping;
     ping.set_query(id_);
     ping.set_revision(sent_revision_ = revision_);
     ping.set_segments(end() - first());
     ping.set_work_ms(in_ms(terms_.work));
     ping.set_wait_ms(in_ms(wait));
-    ping.set_known_state(state());
+    // How long it must wait was only a guess, so that is asked at once.
+    ping.set_known_state(has_reported_ || known != Progress::WAITING ? known : Progress::UNKNOWN);
     ping.set_known_segments(finished_);
     auto pinging = protocol::call(host_, worker().address(), ping, wait + kPingTimeout);
     os::Outcome<StillWaiting::Reply> reply = co_await os::attempt(std::move(pinging));
@@ -120,7 +122,8 @@ os::Task<> Hand::keep_following() {
     if (reply || !is_workers_own(reply.error())) heard_ = host_.loop.now();
     if (reply && reply->has_progress()) note(std::move(*reply->mutable_progress()));
     changed_.notify();
-    if (state() == ping.known_state() && finished_ == ping.known_segments())
+    const bool is_first_report = has_reported_ && ping.known_state() == Progress::UNKNOWN;
+    if (state() == known && finished_ == ping.known_segments() && !is_first_report)
       co_await os::sleep_until(host_.loop, asked + wait);
   }
 }

@@ -34,7 +34,8 @@ class Planner {
 
   // Each leg goes to whoever would finish it first. If that is too late, it starts a new play.
   std::optional<Plan> within(double deadline) const {
-    Plan plan{.players = std::vector<size_t>(situation_.legs.size(), SIZE_MAX)};
+    Plan plan{.players = std::vector<size_t>(situation_.legs.size(), SIZE_MAX),
+              .finishes = std::vector<double>(situation_.legs.size())};
     std::vector<Runner> runners = situation_.runners;
     std::vector<size_t> ends(runners.size());
     for (size_t leg = 0; leg < situation_.legs.size(); ++leg) {
@@ -55,6 +56,7 @@ class Planner {
       }
       TICKREC_ASSERT(finish < kNever);
       ends[plan.players[leg]] = leg + 1;
+      plan.finishes[leg] = finish;
       plan.finish = std::max(plan.finish, finish);
     }
     for (size_t place = 0; place < runners.size(); ++place) {

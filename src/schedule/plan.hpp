@@ -59,6 +59,7 @@ struct Plan {
   };
   // For each unfinished leg: a runner's place, or their number plus a new play's.
   std::vector<size_t> players;
+  std::vector<double> finishes;    // Of those legs.
   std::vector<NewPlay> new_plays;  // One for each of the first cores.
   double finish = 0;
   double cpu = 0;

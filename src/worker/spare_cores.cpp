@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <fstream>
 #include <numeric>
 
@@ -13,7 +14,8 @@
 
 namespace tickrec::worker {
 
-SpareCores::SpareCores() : last_(read()), count_(usable_cores()) {}
+SpareCores::SpareCores()
+    : last_(read()), latest_(last_), count_now_(usable_cores()), count_(count_now_) {}
 
 SpareCores::Reading SpareCores::read() {
   enum Column : uint8_t { kIdle = 3, kWaitingForDisk = 4, kColumns = 8 };
@@ -34,16 +36,37 @@ SpareCores::Reading SpareCores::read() {
   return reading;
 }
 
-void SpareCores::measure() {
-  const Reading now = read();
-  if (now.all_s <= last_.all_s) return;
-  const double lately = (now.idle_or_own_s - last_.idle_or_own_s) / (now.all_s - last_.all_s);
+double SpareCores::spare_between(const Reading& earlier, const Reading& later) {
+  const double spare =
+      (later.idle_or_own_s - earlier.idle_or_own_s) / (later.all_s - earlier.all_s);
   // Its priority gets it this much of each busy core. A full machine of many cores would otherwise
   // seem no better than a worker with a small quota.
   constexpr double kLeastOfACore = 0.05;
-  count_ =
-      std::midpoint(count_, std::min(std::max(lately, kLeastOfACore * now.cores), usable_cores()));
+  return std::min(std::max(spare, kLeastOfACore * later.cores), usable_cores());
+}
+
+void SpareCores::measure() {
+  const Reading now = read();
+  if (now.all_s <= last_.all_s) return;
+  count_ = std::midpoint(count_, spare_between(last_, now));
   last_ = now;
+  update_now(now);
+}
+
+void SpareCores::update_now(const Reading& now) {
+  constexpr double kMemoryS = 0.3;
+  latest_time_ = std::chrono::steady_clock::now();
+  if (now.all_s <= latest_.all_s) return;
+  const double kept = std::exp((latest_.all_s - now.all_s) / kMemoryS);
+  count_now_ = std::lerp(spare_between(latest_, now), count_now_, kept);
+  latest_ = now;
+}
+
+double SpareCores::count_now() {
+  constexpr std::chrono::milliseconds kLeastTime{100};  // The kernel counts in hundredths.
+  if (std::chrono::steady_clock::now() >= latest_time_ + kLeastTime) update_now(read());
+  constexpr double kClearlyLess = 0.7;  // So short a time wavers.
+  return count_now_ < kClearlyLess * count_ ? count_now_ : count_;
 }
 
 }  // namespace tickrec::worker

@@ -25,6 +25,7 @@ class Worker : Player {
     return prover_.verify(order);
   }
   double spare_cores() const override { return spare_cores_.count(); }
+  double spare_cores_now() override { return spare_cores_.count_now(); }
   void describe(protocol::WorkerLoad& load) const override;
   std::string why_stuck() const override;
   std::string trouble() const override { return jobs_.trouble(); }

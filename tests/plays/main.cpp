@@ -46,10 +46,11 @@ int main(int count, char** words) {
   // As on separate machines, with all that a press costs them.
   const auto whole = [](Traffic traffic) {
     traffic.window.step = 2100us;
-    traffic.for_command = 50ms;
+    traffic.for_command = 120ms;
     traffic.for_room = 120ms;
     traffic.for_holder = 25ms;
     traffic.for_fetch = 25ms;
+    traffic.waver = 0.3;
     traffic.more_spare = 0.08;
     return traffic;
   };

@@ -75,6 +75,8 @@ class Fleet {
     if (traffic_.for_fetch > 0s)
       worker.player.on_fetch = [this] { burden_any(traffic_.for_fetch); };
     worker.player.slowness = between(0.75, 1.4);
+    if (traffic_.waver > 0)
+      worker.waver = [this] { return 1 + between(-traffic_.waver, traffic_.waver); };
     if (traffic_.overstates) worker.told_cores = 1;
     listed_.push_back(worker.load(protocol::Query::PERSON));
     if (random().chance(traffic_.starved))

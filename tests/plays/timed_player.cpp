@@ -153,7 +153,8 @@ TimedWorker::TimedWorker(sim::Universe& universe, sim::Process& process, const s
 }
 
 protocol::WorkerLoad TimedWorker::load(schedule::Urgency urgency) const {
-  protocol::WorkerLoad load = queue.load_for(urgency, told_cores.value_or(player.spare_cores));
+  protocol::WorkerLoad load =
+      queue.load_for(urgency, told_cores.value_or(player.spare_cores) * (waver ? waver() : 1));
   load.set_address(machine + ":1");
   load.set_machine(machine);
   load.set_plays_segments(true);

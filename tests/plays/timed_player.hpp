@@ -73,6 +73,7 @@ struct TimedWorker {
   const std::string machine;
   TimedPlayer player;
   std::optional<double> told_cores;  // If it is wrong about its spare cores.
+  std::function<double()> waver;     // If it is set, each measure of those is off by that factor.
   schedule::Queue queue;
   schedule::Station station;
   protocol::Server server;

@@ -48,8 +48,11 @@ schedule::Job WindowJob::job() const {
   schedule::Job job{.time_for_a_step = recording_.time_to_play(1),
                     .most_plays = most_plays_,
                     .play = std::bind_front(&WindowJob::play_for, this)};
+  const os::Duration later_opening =
+      recording_.has_split_points() ? time_to_open_a_point(recording_, steps) : opening;
   for (size_t end = 1; end < bounds_.size(); ++end)
-    job.segments.push_back({bounds_[end] - bounds_[end - 1], false, opening});
+    job.segments.push_back(
+        {bounds_[end] - bounds_[end - 1], false, end == 1 ? opening : later_opening});
   for (const size_t start : starts()) job.segments[start].can_start = true;
   if (!recording_.late_split_points().empty() && job.segments.size() > 1)
     job.later_starts = [this] { return await_starts(); };

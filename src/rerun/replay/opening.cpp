@@ -117,9 +117,9 @@ class Opener {
       likely_.clear();
   }
 
-  os::Duration expected_time() const {
-    if (is_split_point_ && !likely_.empty())
-      return kTimeToStart + 2 * recording_.time_to_fetch(likely_);
+  os::Duration expected_time(bool as_a_point) const {
+    if (!likely_.empty() && (is_split_point_ || as_a_point))
+      return kTimeToStart + recording_.time_to_fetch(likely_) * 2;
     const auto time_for = [&](bool remakeable) {
       return recording_.time_to_fetch(objects_of(recording_.session(), checkpoint_, remakeable));
     };
@@ -309,7 +309,12 @@ Bytes fetch_library(Recording& recording, StepRange steps) {
 }
 
 os::Duration time_to_open(Recording& recording, StepRange steps) {
-  return Opener(recording, steps, Restoring::kOnOneCore).expected_time();
+  return Opener(recording, steps, Restoring::kOnOneCore).expected_time(false);
+}
+
+// A point is restored as the checkpoint before it would be, but nothing checks the rest.
+os::Duration time_to_open_a_point(Recording& recording, StepRange steps) {
+  return Opener(recording, steps, Restoring::kOnDemand).expected_time(true);
 }
 
 }  // namespace tickrec::rerun

@@ -39,5 +39,7 @@ Bytes fetch_library(Recording& recording, StepRange steps);
 
 // About how much processor time open_steps() takes on demand, near the recorders, with no cache.
 os::Duration time_to_open(Recording& recording, StepRange steps);
+// The same at one of their split points, which need not have come yet.
+os::Duration time_to_open_a_point(Recording& recording, StepRange steps);
 
 }  // namespace tickrec::rerun

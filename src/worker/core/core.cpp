@@ -20,7 +20,10 @@ Core::Core(os::Host& host, protocol::Gatekeeper& gatekeeper, protocol::Gateways&
           host, queue_,
           {.admit = std::bind_front(&Core::admit, this),
            .check = [&gatekeeper](const protocol::Caller& who) { gatekeeper.require_good(who); },
-           .load = std::bind_front(&Core::load_for, this),
+           .load =
+               [this](schedule::Urgency urgency) {
+                 return load_for(urgency, player_.spare_cores_now());
+               },
            .work = std::bind_front(&Player::play, &player),
            .trouble = std::bind_front(&Player::why_stuck, &player)}),
       verifications_(host.loop, queue_, player),
@@ -42,8 +45,8 @@ os::Task<> Core::admit(protocol::Caller caller, const protocol::Query& query) {
     fail(Cause::kDenied, "a play must come with its caller's own token");
 }
 
-protocol::WorkerLoad Core::load_for(schedule::Urgency urgency) const {
-  protocol::WorkerLoad load = queue_.load_for(urgency, player_.spare_cores());
+protocol::WorkerLoad Core::load_for(schedule::Urgency urgency, double spare_cores) const {
+  protocol::WorkerLoad load = queue_.load_for(urgency, spare_cores);
   load.set_address(address_);
   load.set_machine(machine_);
   player_.describe(load);
@@ -52,7 +55,7 @@ protocol::WorkerLoad Core::load_for(schedule::Urgency urgency) const {
 
 protocol::WorkerState Core::state() const {
   protocol::WorkerState state;
-  *state.mutable_load() = load_for(protocol::Query::PERSON);
+  *state.mutable_load() = load_for(protocol::Query::PERSON, player_.spare_cores());
   const std::string stuck = player_.why_stuck();
   state.set_trouble(printable(stuck.empty() ? player_.trouble() : stuck));
   return state;

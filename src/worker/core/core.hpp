@@ -24,7 +24,7 @@ class Core {
 
  private:
   os::Task<> admit(protocol::Caller caller, const protocol::Query& query);
-  protocol::WorkerLoad load_for(schedule::Urgency urgency) const;
+  protocol::WorkerLoad load_for(schedule::Urgency urgency, double spare_cores) const;
   protocol::WorkerState state() const;
 
   protocol::Gatekeeper& gatekeeper_;

@@ -18,6 +18,8 @@ class Player {
 
   // What other programs leave it.
   virtual double spare_cores() const = 0;
+  // The same in the last moments, for a caller who is about to decide.
+  virtual double spare_cores_now() { return spare_cores(); }
   // Adds what kinds of play it can do.
   virtual void describe(protocol::WorkerLoad& /*load*/) const {}
   // Why the plays that have begun may never end. Usually empty.
