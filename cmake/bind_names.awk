@@ -36,8 +36,11 @@ function first_in(root, name, is_pinned,    listed, count, place, first) {
 
 function is_bound(file, name) { return defines(file, name) && (!offers(file, name) || kind[file, name] ~ /bound/) }
 
+# Whether the file tests the name's address, which is 0 unless something defines it.
+function may_lack(file, name) { return (file, name) in how && how[file, name] == "now" && type[file, name] ~ /[vw]/ }
+
 # If it depends on which module loads the file, the name gets a slot, and this gives any definer.
-function found_by(file, name,    found, number, other) {
+function found_by(file, name,    found, number, other, is_lacked) {
   if (is_bound(file, name)) return file
   found = -1
   for (number = 1; number <= root_count[file]; ++number) {
@@ -51,7 +54,9 @@ function found_by(file, name,    found, number, other) {
       return defines(file, name) ? file : found
     }
     if (found < 0) found = other
+    if (other < 0) is_lacked = 1
   }
+  if (found >= 0 && is_lacked && may_lack(file, name)) has_slot[file, name]
   return found
 }
 

@@ -48,6 +48,10 @@ function rivals_of(name,    number, list) {
 
 function add_binding(file, name, root,    definer, rest, row) {
   definer = is_bound(file, name) ? file : first_in(root, name)
+  if (definer < 0 && (file, name) in has_slot && may_lack(file, name)) {
+    rows = rows ".long " root ", " file "\n.quad 0, " slot_to_fill(file, name) ", 0, 0\n"
+    return
+  }
   if (definer < 0 && (file, name) in has_slot && root != file) definer = owner_of[file, name]
   if (definer < 0 || !is_late(definer) || name in is_systems) return
   rest = is_unique(definer, name) ? rivals_of(name) : 0

@@ -285,7 +285,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A harmless patch was "Crashed" in a container](container-makes-patch-crash.md)
 - [The doctor called a server "safe to record" that then ran at half speed](doctor-passes-slow-server.md): **partly fixed**
 - [`clients` left stored screenshots out, and did not say so](screenshots-after-crash.md)
-- [A library calls a weak hook of a module that was never loaded](weak-hook-from-unloaded-module.md): **open**
+- [A library calls a weak hook of a module that was never loaded](weak-hook-from-unloaded-module.md): **partly fixed**
 - [A leak that comes over a second after a leave was proved fixed](slow-leave-leak-proved.md): **partly fixed**
 - [One key that is an object hides the order of a table's other keys](script-order-beside-object-key.md)
 - [A local that is renamed and widened hides a change](renamed-widened-local-equivalent.md)

@@ -101,14 +101,23 @@ def test_a_library_takes_a_thread_local_from_its_module(servers):
     expect_as_plain(servers, flags, "n2 p2")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_a_library_finds_no_weak_hook_in_a_module_that_is_not_loaded(servers):
-    flags = build(servers, "[[gnu::weak]] int hook(); int ask() { return hook ? hook() : -1; }", """
+@pytest.mark.parametrize("compiler", ["g++", "clang++-19"])
+@pytest.mark.parametrize("declared, defined, used", [
+    ("int hook();", "int hook() { return 2; }", "hook ? hook() : -1"),
+    ("extern int hook;", "int hook = 2;", "&hook ? ++hook : -1"),
+    pytest.param("int hook(); static int (*volatile table)() = hook;", "int hook() { return 2; }",
+                 "table ? table() : -1", marks=pytest.mark.xfail(
+                     strict=True, raises=AssertionError, reason="a known issue"))],
+    ids=["function", "variable", "table"])
+def test_a_library_finds_no_weak_hook_in_a_module_that_is_not_loaded(servers, compiler, declared,
+                                                                     defined, used):
+    flags = build(servers, f"[[gnu::weak]] {declared} int ask() {{ return {used}; }}", f"""
         #if N == 2
-        int hook() { return 2; }
+        {defined}
         #endif
-        int ask(); extern "C" int play() { return ask(); }""")
-    expect_as_plain(servers, flags, "n1 p1")
+        int ask(); extern "C" int play() {{ return ask(); }}""", compiler)
+    expect_as_plain(servers, flags, "n1 p1", "n2 p2 c2 n1 p1 c1 l2 p2", "l1 n2 p2 c1 p2",
+                    "n2 n1 c2 p1")
 
 
 def test_modules_end_in_the_order_of_their_loading_after_the_libraries(servers):
