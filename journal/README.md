@@ -127,6 +127,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 ## Re-runs and verdicts
 
 - [A pass is derived from the steps that were covered](deriving-a-pass.md)
+- [Confirming a patch by induction](confirming-by-induction.md)
 - [Learning what a field means, for a rebase](learning-fields.md)
 - [One scheduler for all plays](scheduler.md)
 - [Verdicts from exact evidence](verdicts-by-graft.md)

@@ -94,6 +94,11 @@ PackedBuild pack_build(BytesView library) {
   return {object_id(objects.front()), manifest.revision, std::move(objects)};
 }
 
+Bytes without_debug_info(BytesView library) {
+  const auto [begin, end] = debug_info_of(elf::File(Bytes(library)));
+  return Bytes(library).replace(begin, end - begin, end - begin, '\0');
+}
+
 BuildManifest parse_build(const BuildId& expected, BytesView manifest_object) {
   if (const BuildId found = object_id(manifest_object); found != expected) {
     fail(Cause::kRefused, "this is build {}, but the session was recorded with build {}", found,

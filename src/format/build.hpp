@@ -33,6 +33,9 @@ enum class DebugInfo : uint8_t { kWithout, kWith };
 // Throws kInvalid if `library` is no shared library, or is too large.
 PackedBuild pack_build(BytesView library);
 
+// With zeros in its place, as unpack_build() leaves them. Throws as pack_build() does.
+Bytes without_debug_info(BytesView library);
+
 // Throws kRefused, with both ids, unless `manifest_object` is that of `expected`.
 BuildManifest parse_build(const BuildId& expected, BytesView manifest_object);
 

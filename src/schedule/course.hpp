@@ -36,7 +36,8 @@ class Course {
 
   size_t size() const { return entries_.size(); }
   const Segment& operator[](size_t place) const { return entries_[place].segment; }
-  bool is_finished(size_t place) const { return entries_[place].finished.has_value(); }
+  // One that lies beyond a segment which ends the job counts too.
+  bool is_finished(size_t place) const { return entries_[place].finished || place >= wanted_; }
   bool is_complete() const;
   // Whether a play may begin there, and whether what such a play reports counts.
   bool can_start(size_t place) const;
@@ -49,7 +50,7 @@ class Course {
   // A later play did not get through `place`.
   void note_failure(size_t place, size_t origin);
 
-  // It must be complete.
+  // It must be complete. The last may be one that ends the job.
   std::vector<Finished> take();
 
  private:
@@ -60,8 +61,10 @@ class Course {
     bool has_failed = false;
   };
   void check_join(size_t later);
+  void find_end();
 
   std::vector<Entry> entries_;
+  size_t wanted_;  // So many of them.
   bool is_in_one_piece_ = false;
 };
 

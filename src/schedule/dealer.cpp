@@ -65,6 +65,7 @@ os::Task<Dealt> Dealer::run() {
   for (;;) {
     for (size_t play = 0; play < seats_.size() && !whole_play_; ++play) read_news(play);
     if (whole_play_ || course_.is_complete() || is_refused_) break;
+    if (job_.on_progress) job_.on_progress(steps_done());
     has_tried_all_ = false;
     if (std::optional<Table> covered = cover_all()) improve(*covered);
     if (!has_hope()) break;
@@ -197,6 +198,20 @@ double Dealer::time_for_a_step() const {
 uint64_t Dealer::steps_between(size_t first, size_t end) const {
   uint64_t steps = 0;
   for (size_t place = first; place < end; ++place) steps += course_[place].steps;
+  return steps;
+}
+
+uint64_t Dealer::steps_done() const {
+  std::vector<uint64_t> done(course_.size());
+  for (const Seat& seat : seats_) {
+    const Hand& hand = *seat.hand;
+    const uint64_t before = steps_between(hand.first(), hand.next());
+    if (hand.is_wanted() && hand.steps() > before)
+      done[hand.next()] = std::max(done[hand.next()], hand.steps() - before);
+  }
+  uint64_t steps = 0;
+  for (size_t place = 0; place < done.size(); ++place)
+    steps += std::min(course_.is_finished(place) ? UINT64_MAX : done[place], course_[place].steps);
   return steps;
 }
 

@@ -48,6 +48,7 @@ class Dealer {
 
   double time_for_a_step() const;
   uint64_t steps_between(size_t first, size_t end) const;
+  uint64_t steps_done() const;
   os::Duration work_of(size_t first, size_t end) const;
   double usual_hold_up() const;
   bool is_to_be_replaced(const Hand& hand) const;

@@ -62,6 +62,8 @@ struct Job {
   // If it is set: the further segments with which plays can begin, once they can. Nothing waits
   // for it.
   std::function<os::Task<std::vector<size_t>>()> later_starts;
+  // If it is set, it is told now and then about how many steps are done. It may throw.
+  std::function<void(uint64_t steps)> on_progress;
 };
 
 // A play that some worker took on.
@@ -80,7 +82,7 @@ struct Played {
 
 struct Dealt {
   std::vector<Played> plays;
-  // Either every segment, joined as rule 33 demands,
+  // Either every segment up to any that ends the job, joined as rule 33 demands,
   std::vector<Course::Finished> segments;
   // or the reply of a play from the first.
   std::optional<protocol::Query::Reply> whole;

@@ -115,7 +115,7 @@ void Jobs::work(const Job& job, const std::vector<os::Address>& addresses,
   keep_within_bounds({}, {});
   rerun::Cluster cluster{real, gateways, directory};
   if (!is_disk_hung()) cluster.cache.emplace(cache_folder());
-  job({cluster, keep_within_bounds});
+  job({cluster, settings, keep_within_bounds});
 }
 
 }  // namespace tickrec::worker

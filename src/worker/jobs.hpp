@@ -15,6 +15,7 @@ namespace tickrec::worker {
 // What a job has on its own thread.
 struct Bench {
   rerun::Cluster cluster;
+  const protocol::Settings& settings;
   rerun::Progress progress;  // Throws once the job is cancelled, given up, or has run too long.
 };
 

@@ -123,7 +123,7 @@ rerun::TrialResult play(PlayInput input) {
   rerun::Cluster cluster{real, gateways, directory};
   if (!input.cache().empty()) cluster.cache.emplace(input.cache());
   return rerun::carry_out(request, std::move(*input.mutable_patched()), cluster,
-                          watcher_that_sends(story));
+                          watcher_that_sends(story), &settings);
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "game/loader/definition.hpp"
 #include "protocol/gateway.pb.h"
 #include "rerun/causes/blame.hpp"
+#include "rerun/remote/interval_workers.hpp"
 #include "rerun/trial/batch.hpp"
 #include "worker/frames.hpp"
 
@@ -157,8 +158,8 @@ std::string Views::answer(const Query& query, const Bench& bench) {
   const protocol::MarkSummary& mark = described.summary();
   // Locating a mark lists all that it holds, which may be hours, so steps that were played before
   // do without. A released mark is never shown from memory: locating it throws.
-  std::unique_ptr<rerun::Recording> located;
-  const auto recording = [&]() -> rerun::Recording& {
+  std::unique_ptr<rerun::ClusterRecording> located;
+  const auto recording = [&]() -> rerun::ClusterRecording& {
     if (located) return *located;
     rerun::Gaps gaps;
     auto opened = rerun::ClusterRecording::of_mark(bench.cluster, query.mark(), gaps);
@@ -184,6 +185,8 @@ std::string Views::answer(const Query& query, const Bench& bench) {
               {"has_library", trial.patched && !trial.patched->empty()},
               {"has_files", trial.files != nullptr},
               {"ledger_confirmed", described.as_of().confirmed()}};
+  if (play == report_view && trial.patched)
+    trial.workers = rerun::interval_workers(bench.settings, recording(), trial, query.urgency());
   if (play != nullptr) return with_members(play(query, recording(), std::move(trial)), common);
 
   // Marks of one session share a play only if the patch takes over at the same step.

@@ -1,5 +1,6 @@
 // tamper-log FILE keep|remove|repeat|swap|unhash STEP prints a copy of a recording in which that
 // step's record is tampered with. Every checksum in the copy is right, so only the chain can tell.
+// With `evict`, it lacks the checkpoints between step 0 and that step.
 #include <algorithm>
 #include <iostream>
 
@@ -26,6 +27,9 @@ void tamper(const Bytes& file, std::string_view how, Step step) {
   ArchiveWriter out([](uint64_t /*offset*/, BytesView bytes) { write_all(1, bytes); },
                     ArchiveKind::kRecording, in.session());
   for (Piece piece : in.pieces()) {
+    const Step first(piece.steps().first());
+    const bool is_a_checkpoint = piece.kind() == Piece::BASE || piece.kind() == Piece::SHORTCUT;
+    if (how == "evict" && is_a_checkpoint && Step(0) < first && first < step) continue;
     const bool hit = piece.kind() == Piece::LOG && to_range(piece.steps()).contains(step);
     for (Bytes& id : *piece.mutable_objects()) {
       Object object = in.object(ObjectId(id)).value();

@@ -123,12 +123,17 @@ int64_t check_module(IoSource& io, const IoCall& call) {
   return io.state.answers.contains(question) ? -ENOEXEC : 0;
 }
 
+static void note_call(IoState& state, std::string_view name) {
+  state.input_use.calls = XXH64(name.data(), name.size(), state.input_use.calls);
+}
+
 // Rule 36: a re-run is given the inputs that the live room decoded, whatever it decodes itself.
 int64_t put_input(IoSource& io, const IoCall& call) {
   std::deque<Bytes>& inputs = io.state.decoded_inputs;
   if (io.is_live()) {
     inputs.emplace_back(call.bytes());
   } else {
+    note_call(io.state, "put");
     uint64_t& digest = io.state.own_inputs;
     digest = XXH64(call.bytes().data(), call.bytes().size(), digest);
     std::deque<uint64_t>& own = io.state.own_untaken_inputs;
@@ -150,6 +155,7 @@ int64_t take_input(IoSource& io, const IoCall& call) {
   IoState& state = io.state;
   const bool is_after_step = call.number != 0;
   state.input_use.has_asked |= !is_after_step;
+  if (!io.is_live()) note_call(state, "take");
   const IoQuestion now =
       question_for(Fact::kInput, kInputsSubject,
                    is_after_step ? UINT64_MAX : state.progress.server_calls[kInputsSubject]++);

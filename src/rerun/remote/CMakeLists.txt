@@ -1,1 +1,1 @@
-tickrec_library(remote LINKS tickrec_rerun tickrec_schedule)
+tickrec_library(remote LINKS tickrec_rerun)

@@ -8,11 +8,7 @@
 // that they add up to.
 namespace tickrec::rerun {
 
-// Told how far a worker's play has come, as a schedule::Play is. Either may be null.
-struct PlayWatcher {
-  std::function<void(uint64_t steps)> on_steps;
-  std::function<void(protocol::PlayedSegment)> on_segment;
-};
+using schedule::PlayWatcher;
 
 // Tells of each segment as its last step is reached. Its evidence is a TrialResult with a `piece`.
 class SegmentTeller {

@@ -21,6 +21,16 @@ void PlayAccount::note_whole(const schedule::Dealt& dealt, StepRange steps,
 }
 
 void PlayAccount::note_segments(const schedule::Dealt& dealt, const std::vector<Step>& bounds) {
+  note_runs(dealt, bounds, true);
+}
+
+void PlayAccount::note_intervals(const schedule::Dealt& dealt, const std::vector<Step>& bounds) {
+  dealt.whole ? note_whole(dealt, {bounds.front(), bounds.back()}, {})
+              : note_runs(dealt, bounds, false);
+}
+
+void PlayAccount::note_runs(const schedule::Dealt& dealt, const std::vector<Step>& bounds,
+                            bool has_times) {
   std::vector<os::Duration> uncounted;
   uncounted.reserve(dealt.plays.size());
   for (const Played& play : dealt.plays) uncounted.push_back(play.cpu);
@@ -32,10 +42,12 @@ void PlayAccount::note_segments(const schedule::Dealt& dealt, const std::vector<
       return &other != &play && !other.was_withdrawn_unbegun && first <= other.unfinished &&
              other.unfinished < end;
     };
-    note_piece(play, {bounds[first], bounds[end]},
-               1 + std::ranges::count_if(dealt.plays, was_at_it),
-               std::exchange(uncounted[player], {}),
-               format::parse<TrialResult>(dealt.segments[end - 1].played.evidence(), "a segment"));
+    note_piece(
+        play, {bounds[first], bounds[end]}, 1 + std::ranges::count_if(dealt.plays, was_at_it),
+        std::exchange(uncounted[player], {}),
+        has_times
+            ? format::parse<TrialResult>(dealt.segments[end - 1].played.evidence(), "a segment")
+            : TrialResult());
   }
   for (size_t play = 0; play < dealt.plays.size(); ++play) {
     if (std::ranges::count(dealt.segments, play, &schedule::Course::Finished::play) == 0)
@@ -64,7 +76,9 @@ void PlayAccount::note_piece(const Played& play, StepRange steps, size_t tries, 
   Json piece{
       {"first_step", steps.first.number()}, {"last_step", steps.last.number()}, {"tries", tries}};
   piece.update(describe(play, cpu));
-  piece["times_ms"] = Json::parse(result.stage_times(), nullptr, false);
+  piece["times_ms"] = result.stage_times().empty()
+                          ? Json::object()
+                          : Json::parse(result.stage_times(), nullptr, false);
   pieces_.emplace(steps.first, std::move(piece));
 }
 

@@ -20,9 +20,12 @@ class PlayAccount {
   void note_whole(const schedule::Dealt& dealt, StepRange steps, const TrialResult& result);
   // `bounds` are the first step, and the last of each segment.
   void note_segments(const schedule::Dealt& dealt, const std::vector<Step>& bounds);
+  // The same for a patch's intervals.
+  void note_intervals(const schedule::Dealt& dealt, const std::vector<Step>& bounds);
   void add_to(Json& report) const;
 
  private:
+  void note_runs(const schedule::Dealt& dealt, const std::vector<Step>& bounds, bool has_times);
   void note_piece(const schedule::Played& play, StepRange steps, size_t tries, os::Duration cpu,
                   const TrialResult& result);
   void note_spare(const schedule::Played& play);

@@ -2,8 +2,10 @@
 
 #include <ranges>
 
+#include "rerun/remote/interval_workers.hpp"
 #include "rerun/remote/search.hpp"
 #include "rerun/remote/summary.hpp"
+#include "rerun/trial/allowed_imports.hpp"
 #include "rerun/trial/batch.hpp"
 #include "rerun/trial/memory_turn.hpp"
 #include "rerun/trial/plain_run.hpp"
@@ -40,8 +42,8 @@ Trial trial_in(const TrialRequest& request) {
   return trial;
 }
 
-std::unique_ptr<Recording> open(const TrialRequest& request, const Cluster& cluster,
-                                StepRange steps) {
+std::unique_ptr<ClusterRecording> open(const TrialRequest& request, const Cluster& cluster,
+                                       StepRange steps) {
   if (request.located_mark().empty())
     return ClusterRecording::of_session(cluster, to_hex(request.session()), steps);
   auto located = format::parse<protocol::LocateMark::Reply>(request.located_mark(), "the mark");
@@ -73,6 +75,15 @@ std::optional<PlayedPiece> play_piece(Recording& recording, Trial trial, bool fo
   } catch (const PastLiveRoomsDeath&) {
     return std::nullopt;
   }
+}
+
+PlayedSteps play_asked_intervals(Recording& recording, const Trial& trial, const IntervalPlay& play,
+                                 const PlayWatcher& watcher) {
+  const Bytes library = unpack_on_worker(trial.patched.value_or(""));
+  PlayerOptions patch_player = trial.player;
+  patch_player.is_patch = true;
+  patch_player.allowed_imports = imports_allowed_in(recording.session());
+  return play_intervals(recording, play, {library, patch_player, trial.player}, watcher);
 }
 
 }  // namespace
@@ -120,10 +131,10 @@ void take_callers_environment(const TrialRequest& request) {
 }
 
 TrialResult carry_out(const TrialRequest& request, Bytes patched, const Cluster& cluster,
-                      const PlayWatcher& watcher) {
+                      const PlayWatcher& watcher, const protocol::Settings* settings) {
   StageTimes times = StageTimes::since_process_start();
   Trial trial = trial_in(request);
-  const std::unique_ptr<Recording> recording = open(request, cluster, trial.steps);
+  const auto recording = open(request, cluster, trial.steps);
   if (!patched.empty() && !request.is_piece()) {
     Patch patch = unpack_patch(std::move(patched));
     trial.patched = std::move(patch.build);
@@ -136,7 +147,13 @@ TrialResult carry_out(const TrialRequest& request, Bytes patched, const Cluster&
     times.end("locate");
     if (auto piece = play_piece(*recording, trial, request.follows_another(), watcher, times))
       *result.mutable_piece() = std::move(*piece);
+  } else if (request.has_intervals()) {
+    *result.mutable_intervals() =
+        play_asked_intervals(*recording, trial, request.intervals(), watcher);
+    times.end("play");
   } else if (request.is_a_case()) {
+    if (settings != nullptr)
+      trial.workers = interval_workers(*settings, *recording, trial, protocol::Query::BATCH);
     result.set_json(to_line(full_report(*recording, trial)));
   } else if (request.has_search_from()) {
     *result.mutable_searched() = search_piece(*recording, trial, Step(request.search_from()));

@@ -3,6 +3,7 @@
 #include "base/limits.hpp"
 #include "base/text.hpp"
 #include "os/detector.hpp"
+#include "rerun/remote/interval_workers.hpp"
 #include "rerun/remote/window_job.hpp"
 #include "rerun/replay/opening.hpp"
 #include "rerun/trial/batch.hpp"
@@ -22,6 +23,8 @@ constexpr int kPlaysInAProof = 50;
 constexpr os::Duration kTimeForAShare = 2s;
 constexpr os::Duration kTimeToLinkByte = 100ns;
 constexpr int kPlayForEachOpening = 4;
+// With so many intervals to play, a patch gains more from being split than from one worker's cache.
+constexpr uint64_t kIntervalsWorthSplitting = 3;
 
 bool gives_older_verdicts(const WorkerLoad& worker) { return worker.rules() < kVerdictRules; }
 
@@ -36,6 +39,12 @@ std::set<std::string> machines_at(const os::Address& server,
     if (host_of(worker.address()) == host_of(server)) machines.insert(worker.machine());
   }
   return machines.size() == 1 ? machines : std::set<std::string>();
+}
+
+bool may_play_many_intervals(const Recording& recording, const Trial& trial) {
+  const Step first = trial.first_step_is_chosen ? trial.steps.first : Step(0);
+  return trial.patched && trial.steps.last - first >=
+                              kIntervalsWorthSplitting * steps_between_stones(recording.session());
 }
 
 Summary summary_in(const TrialResult& result) {
@@ -103,7 +112,8 @@ std::optional<Summary> Workers::run(ClusterRecording& recording, const Trial& tr
   std::optional<Summary> summary;
   try {
     if (!trial.patched && !trial.check) summary = run_in_segments(recording, trial);
-    if (trial.prove) summary = run_spread(recording, trial);
+    if (trial.prove || may_play_many_intervals(recording, trial))
+      summary = run_spread(recording, trial);
     if (!summary) summary = run_whole(recording, trial);
   } catch (const Error& error) {
     if (!schedule::is_workers_own(error)) throw;
@@ -165,6 +175,11 @@ std::optional<Summary> Workers::run_spread(ClusterRecording& recording, Trial pr
   const os::Duration time_for_a_share = std::max(kTimeForAShare, kPlayForEachOpening * opening);
   proof.elsewhere = {slots, std::max<uint64_t>(time_for_a_share / recording.time_to_play(1), 1),
                      play};
+  const auto workers = interval_workers(settings_, recording, proof, protocol::Query::PERSON);
+  workers->query.set_is_cold(options_.is_cold);
+  workers->most_plays = options_.most_pieces;
+  workers->on_dealt = std::bind_front(&PlayAccount::note_intervals, &*account_);
+  proof.workers = workers;
   return summarize(run_trial(recording, proof));
 }
 

@@ -25,8 +25,9 @@ class Workers {
   Workers(os::RealHost& real, const protocol::Settings& settings, Options options);
 
   // As run_trial(), with "pieces" added to the JSON. A trial with no patch and no check is
-  // dealt out in segments. A proof plays its window here, and has its other plays spread, unless
-  // the workers have only one slot. Nothing if no worker could run it: trouble() then says why.
+  // dealt out in segments. A proof, or a patch with many steps to play, has its window played here
+  // and the rest spread, unless the workers have only one slot. Nothing if no worker could run it:
+  // trouble() then says why.
   std::optional<Summary> run(ClusterRecording& recording, const Trial& trial);
   const std::string& trouble() const { return trouble_; }
 

@@ -13,9 +13,11 @@ format::LogReader reader_from(Step first, const format::SessionInfo& session) {
 
 }  // namespace
 
-LogCursor::LogCursor(Recording& recording, const format::WindowPlan& plan)
+LogCursor::LogCursor(Recording& recording, const format::WindowPlan& plan,
+                     std::optional<Step> first)
     : recording_(&recording),
-      reader_(reader_from(Step(plan.checkpoint().steps().first()), recording.session())) {
+      reader_(reader_from(first.value_or(Step(plan.checkpoint().steps().first())),
+                          recording.session())) {
   for (const format::Piece& run : plan.log) {
     if (Step(run.steps().last()) >= reader_.next()) unread_.push_back(run);
   }

@@ -15,7 +15,8 @@ using Objects = std::map<ObjectId, format::Object>;
 // A copy goes on by itself from the same place.
 class LogCursor {
  public:
-  LogCursor(Recording& recording, const format::WindowPlan& plan);
+  // It may begin with a later step than the checkpoint's.
+  LogCursor(Recording& recording, const format::WindowPlan& plan, std::optional<Step> first = {});
   // Of steps that no room has played. They follow each other.
   explicit LogCursor(std::deque<StepRecord> records);
 

@@ -7,6 +7,7 @@
 #include "graft/graft.hpp"
 #include "rerun/replay/first_answers.hpp"
 #include "rerun/trial/changed_files.hpp"
+#include "rerun/trial/induction.hpp"
 #include "rerun/trial/late_set_up.hpp"
 #include "rerun/trial/script_method.hpp"
 #include "rerun/trial/side_by_side.hpp"
@@ -152,9 +153,10 @@ std::vector<Obstacle> obstacles_behind(const Report& report, const graft::Graft&
     return {obstacle_of(*obstacle)};
   const Verdict verdict = report.verdict();
   if (!graft.depends_on_world() || verdict == Verdict::kDiverged) return {};
-  return try_late_set_up(
-      occasion, patch,
-      report.patched && (verdict == Verdict::kIdentical || verdict == Verdict::kEquivalent));
+  const bool is_a_pass =
+      report.patched && (verdict == Verdict::kIdentical || verdict == Verdict::kEquivalent);
+  if (is_a_pass && occasion.will_be_confirmed) return {};
+  return try_late_set_up(occasion, patch, is_a_pass);
 }
 
 }  // namespace
@@ -195,7 +197,10 @@ std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion)
                         std::min(occasion.trial.steps.last,
                                  base.step + kSecondsOfAskingAgain * session.steps_per_second()),
                         occasion.trial.player);
-  if (base.library == *occasion.trial.patched) return start;
+  if (base.library == *occasion.trial.patched) {
+    start.induction = Induction::of(occasion, start);
+    return start;
+  }
 
   const auto graft = std::make_shared<const graft::Graft>(
       *base.program, *occasion.patched, graft::Options{.afresh = occasion.trial.player.afresh});
@@ -241,10 +246,12 @@ std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion)
     start.started_afresh.push_back(printable(path));
   start.has_side_memory = start.comparing.has_side_memory = !graft->new_globals().empty();
   start.side_memory = graft->side_memory();
+  start.induction = Induction::of(occasion, start);
   const GraftedPatch patch{
       [&occasion, grafted](const Snapshot& world) { return take_over(world, grafted, occasion); },
       [graft](const elf::Symbol& variable) { return graft->is_near_a_change(variable); },
-      [graft](const elf::Symbol& guard) { return graft->may_change_initialiser(guard); }};
+      [graft](const elf::Symbol& guard) { return graft->may_change_initialiser(guard); },
+      start.induction};
   start.obstacles_behind = [&occasion, graft, patch, step_0,
                             program = base.program](const Report& report) {
     return obstacles_behind(report, *graft, patch, step_0, occasion);

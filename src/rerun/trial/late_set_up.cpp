@@ -7,7 +7,7 @@
 #include "base/text.hpp"
 #include "graft/obstacle.hpp"
 #include "rerun/trial/graft_method.hpp"
-#include "rerun/trial/intervals.hpp"
+#include "rerun/trial/induction.hpp"
 #include "rerun/trial/side_by_side.hpp"
 #include "sdk/capture/hasher.hpp"
 #include "state/types/static_memory.hpp"
@@ -196,26 +196,21 @@ class LateSetUp {
                             with_other_memory(filled, after.world(), recorded_.view()).empty();
                         if (is_each_filled_once) remove_from(rewritten, filled);
                       });
-    if (is_strict_ && obstacles_.empty() && !rewritten.empty())
-      try_all_writes(start, written, plain);
+    if (is_strict_ && obstacles_.empty() && !rewritten.empty()) try_all_writes(start, written);
   }
 
   // The patch plays every kept step before the window, and must itself make the statics that it has
   // taken over. What else it changes in those steps is not asked.
-  void try_all_writes(const Snapshot& earliest, const Statics& written, const Trial& plain) {
+  void try_all_writes(const Snapshot& earliest, const Statics& written) {
     std::optional<Statics> other;
     gets_through([&] {
-      std::optional<Snapshot> start = patch_.take_over(earliest);
-      if (start && start->world == earliest.world && !trial_.player.afresh &&
-          !start->first_answers) {
-        const Step agreed =
-            last_step_like_live_room(occasion_, {earliest.step, recorded_.step}, *start);
-        if (agreed == recorded_.step) {
-          other.emplace();
-          return;
-        }
-        start = patch_.take_over(recorded_at(occasion_.recording, {agreed, recorded_.step}, plain));
+      const Agreement past = patch_.induction ? patch_.induction->past() : Agreement();
+      if (past.last == recorded_.step) {
+        other.emplace();
+        return;
       }
+      std::optional<Snapshot> start = patch_.take_over(
+          past.last ? patch_.induction->recorded_world_of(past, recorded_.step) : earliest);
       if (!start) return;
       const StepRange only_the_last{recorded_.step, recorded_.step};
       Replay patched(session_, *std::move(start), only_the_last, watching_the_patch());

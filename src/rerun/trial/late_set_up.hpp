@@ -13,7 +13,8 @@ struct GraftedPatch {
   std::function<bool(const elf::Symbol&)> is_near_a_change;
   // Whether it may change what runs under this guard of a function's static.
   std::function<bool(const elf::Symbol&)> may_change_initialiser;
-  std::optional<Snapshot> step_0;  // The recorded build's, if it has been made already.
+  std::shared_ptr<Induction> induction;  // As in PatchedStart.
+  std::optional<Snapshot> step_0;        // The recorded build's, if it has been made already.
 };
 
 // Has the patch play the steps before the window that first wrote a static, each from the recorded

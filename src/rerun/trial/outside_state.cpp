@@ -35,9 +35,10 @@ bool has_unseen_ways(const types::Program& patch, const Imports& allowed) {
 
 }  // namespace
 
-OutsideState::OutsideState(const Occasion& occasion, const types::Program& playing)
-    : player_(occasion.patch_player.silent()) {
-  const std::set<std::string_view> names = names_of_outside_globals(occasion.patched->file());
+OutsideState::OutsideState(const types::Program& patch, const PlayerOptions& patch_player,
+                           const types::Program& playing)
+    : player_(patch_player.silent()) {
+  const std::set<std::string_view> names = names_of_outside_globals(patch.file());
   std::map<uint64_t, uint64_t> globals;
   std::set<std::string_view> found;
   uint64_t bytes = 0;
@@ -50,7 +51,7 @@ OutsideState::OutsideState(const Occasion& occasion, const types::Program& playi
     bytes += symbol.size;
   }
   may_be_unseen_ = found != names || bytes > kMostBytesWatched ||
-                   has_unseen_ways(*occasion.patched, *player_.allowed_imports);
+                   has_unseen_ways(patch, *player_.allowed_imports);
   if (!may_be_unseen_) player_.watched_globals = std::move(globals);
 }
 

@@ -9,7 +9,8 @@ namespace tickrec::rerun {
 class OutsideState {
  public:
   // `playing` is the patch's own library, or its graft.
-  OutsideState(const Occasion& occasion, const types::Program& playing);
+  OutsideState(const types::Program& patch, const PlayerOptions& patch_player,
+               const types::Program& playing);
 
   // The patch's, for a process whose answers is_kept_after() can judge. It is silent.
   const PlayerOptions& player() const { return player_; }

@@ -5,6 +5,8 @@
 
 namespace tickrec::rerun {
 
+class Induction;
+
 // Both builds at one step, ready to play on: the trial's first, or else step 0.
 struct PatchedStart {
   Method method;
@@ -20,6 +22,8 @@ struct PatchedStart {
   std::map<uint64_t, uint64_t> side_memory;
   // If set, it is asked after a play. An obstacle that shows only then voids the report.
   std::function<std::vector<Obstacle>(const Report&)> obstacles_behind;
+  // Null unless the patch's steps before and after the start can be played interval by interval.
+  std::shared_ptr<Induction> induction;
   // A graft that opens a room of its own. The same hash then means the same world.
   bool has_recorded_addresses = false;
   bool changes_only_scripts = false;
@@ -52,6 +56,8 @@ struct Occasion {
   const Snapshot recorded;
   const PlayerOptions patch_player;  // The trial's, for a process that runs the patch's code.
   std::vector<Obstacle> obstacles;
+  // The patch will play the session in a room of its own, which shows all that it sets up.
+  bool will_be_confirmed = false;
 };
 
 // Gives a start only if it is shown to be safe (rule 22). Otherwise it notes every obstacle that it

@@ -12,9 +12,13 @@ struct PatchRun {
   PlayerOptions patch_player;
 };
 
+// What the caller does with a run.
+enum class Sequel : uint8_t { kNone, kConfirm };
+
 // Tries the trial's patch by the first method that is safe for it. If that starts at step 0, so do
 // the report's steps. Throws PastLiveRoomsDeath.
-PatchRun run_patch(Recording& recording, const Trial& trial, StageTimes& stage_times);
+PatchRun run_patch(Recording& recording, const Trial& trial, StageTimes& stage_times,
+                   Sequel sequel = Sequel::kNone);
 
 // The same from a given start, which is known to be safe.
 PatchRun run_from(const Occasion& occasion, PatchedStart start);

@@ -65,12 +65,11 @@ class PatchedPair {
     const Step first = start_.patched.step;
     patch_player_ = &patch_player;
     if (!log_stands_in() && !has_original_started_) start_original(first);
-    if (log_stands_in() && !trial_.ignored_paths.empty()) {  // A wrong path is always an error.
-      report_.not_compared =
-          types::Comparison(start_.original.view(), start_.patched.view(), start_.comparing)
-              .not_compared();
-    }
+    if (log_stands_in() && start_.patched.world)
+      report_.not_compared = ignored_parts(trial_, start_);
     start_patched(patch_player);
+    if (!has_original_started_ && !start_.patched.world && !repeats_live_step())
+      start_original(first);
     if (patched_.replay) play(first);
     if (trial_.hash_from_scratch && original_.replay && original_.replay->at_end())
       report_.full_hash = original_.replay->hash_from_scratch();
@@ -100,8 +99,17 @@ class PatchedPair {
 
   // For the original, as long as the patch has its hashes and messages.
   bool log_stands_in() const {
-    return start_.has_recorded_world() && plays_as_live() && !trial_.list_hashes &&
-           !trial_.hash_from_scratch && !decodes_inputs_;
+    return has_recorded_addresses() && start_.original.world && plays_as_live() &&
+           !trial_.list_hashes && !trial_.hash_from_scratch && !decodes_inputs_;
+  }
+
+  bool has_recorded_addresses() const {
+    return start_.has_recorded_world() || start_.has_recorded_addresses;
+  }
+
+  bool repeats_live_step() {
+    return patched_.replay &&
+           repeats_live_room(patched_.replay->record(), patched_.replay->answer());
   }
 
   void start_original(Step step) {
@@ -142,9 +150,7 @@ class PatchedPair {
       if (patched_.replay) advance_patched();
       if (original_.replay) {
         advance_original(original_, recording_);
-      } else if (!has_original_started_ &&
-                 !(patched_.replay &&
-                   repeats_live_room(patched_.replay->record(), patched_.replay->answer()))) {
+      } else if (!has_original_started_ && !repeats_live_step()) {
         start_original(step);
       }
       if (original_.stop && original_.stop->kind == Stop::Kind::kDiverged) return;
@@ -241,6 +247,7 @@ class PatchedPair {
   }
 
   bool has_played_enough(Step step) const {
+    if (report_.first_difference && trial_.stop_at_difference) return true;
     return report_.first_difference && !trial_.finish_original &&
            step - report_.first_difference->step >=
                kSecondsAfterDifference * recording_.session().steps_per_second();
@@ -308,9 +315,8 @@ class PatchedPair {
   }
 
   void compare(Step step) {
-    const bool has_same_bytes =
-        (start_.has_recorded_world() || start_.has_recorded_addresses) &&
-        original_.replay->answer().hash() == patched_.replay->answer().hash();
+    const bool has_same_bytes = has_recorded_addresses() && original_.replay->answer().hash() ==
+                                                                patched_.replay->answer().hash();
     if (!has_same_bytes && !values_) {
       report_.first_byte_difference = step;
       values_.emplace(*original_.replay, *patched_.replay, start_.comparing, report_);
@@ -419,6 +425,12 @@ Report play_pair(Recording& recording, const Trial& trial, const PatchedStart& s
   if (report.verdict() != Verdict::kDiverged || !pair.has_shared_steps()) return report;
   // It may have state outside its world, which only those steps would have made.
   return PatchedPair(recording, trial, start, on_step, false).run(patch_player.silent());
+}
+
+std::vector<std::string> ignored_parts(const Trial& trial, const PatchedStart& start) {
+  if (trial.ignored_paths.empty()) return {};
+  return types::Comparison(start.original.view(), start.patched.view(), start.comparing)
+      .not_compared();
 }
 
 Report play_patch_alone(Recording& recording, const Trial& trial, const PatchedStart& start,

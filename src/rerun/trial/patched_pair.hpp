@@ -13,7 +13,10 @@ using PatchedStep = std::function<void(Replay& patched)>;
 // Throws PastLiveRoomsDeath.
 Report play_pair(Recording& recording, const Trial& trial, const PatchedStart& start,
                  const PlayerOptions& patch_player, const PatchedStep& on_step = {});
-// The same without the original. It compares nothing, so its report is never a pass (rule 47).
+// For a report of a graft whose values may never be compared. A wrong path is an error even so.
+std::vector<std::string> ignored_parts(const Trial& trial, const PatchedStart& start);
+// As play_pair(), without the original. It compares nothing, so its report is never a pass (rule
+// 47).
 Report play_patch_alone(Recording& recording, const Trial& trial, const PatchedStart& start,
                         const PlayerOptions& patch_player);
 

@@ -364,7 +364,7 @@ std::optional<Proof> judge_servers_new_stop(const Recording& recording, const Re
 }
 
 Attempt attempt(Recording& recording, const Trial& trial, StageTimes& stage_times) {
-  PatchRun run = run_patch(recording, trial, stage_times);
+  PatchRun run = run_patch(recording, trial, stage_times, Sequel::kConfirm);
   Report& report = run.report;
   if (trial.on_window) {
     Report window = report;

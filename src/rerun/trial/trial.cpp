@@ -75,7 +75,8 @@ Report run_steps(Recording& recording, const Trial& trial, StageTimes& stage_tim
   try {
     if (!trial.patched) return run_plain(recording, trial, stage_times);
     if (trial.prove) return run_proof(recording, trial, stage_times);
-    return confirm(recording, trial, run_patch(recording, trial, stage_times), stage_times);
+    return confirm(recording, trial, run_patch(recording, trial, stage_times, Sequel::kConfirm),
+                   stage_times);
   } catch (const PastLiveRoomsDeath& past) {
     if (trial.steps.count() == 1) throw;
     Trial finished = trial;

@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "rerun/files/given_files.hpp"
-#include "rerun/replay/replay.hpp"
+#include "rerun/intervals/interval_job.hpp"
 #include "rerun/source/recording.hpp"
 #include "rerun/trial/report.hpp"
 
@@ -49,6 +49,7 @@ struct Trial {
   unsigned jobs = 1;                       // How many plays may run at once.
   bool stop_at_failed_check = false;
   bool finish_original = true;       // If not, it ends at the first difference.
+  bool stop_at_difference = false;   // The patch too, though it might yet crash.
   bool may_play_from_step_0 = true;  // If the patch cannot use the recorded world.
   bool confirms = false;             // What rests on a take-over alone: see confirmation.hpp.
   bool shown = false;              // Someone will look at the patched world, and wants no verdict.
@@ -68,7 +69,8 @@ struct Trial {
   // Kept by a caller that tries many patches on the same steps, with the same check. Or null.
   std::shared_ptr<const RecordedStart> recorded_start;
   Elsewhere elsewhere;
-  std::filesystem::path cache;  // A folder for the worlds that patches make from step 0, or empty.
+  std::shared_ptr<const IntervalWorkers> workers;  // Or null.
+  std::filesystem::path cache;  // A folder for the worlds that patches make on their way, or empty.
   std::optional<StageTimes> stage_times;  // If the report is to count time from before the trial.
 };
 

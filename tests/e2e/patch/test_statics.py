@@ -228,8 +228,13 @@ def cache_game(cache, key, later_key=None):
 @pytest.mark.parametrize("key", [3, 80])
 @pytest.mark.parametrize("cache", CACHES)
 def test_nor_is_a_later_entry_of_a_cache(shop, cache, key):
-    report = shop.try_patch(cache_game(cache, key), "41", "42", steps=LATE)
-    assert report["verdict"] == "differs" and report["first_difference"]["step"] == 10 * key
+    game = cache_game(cache, key)
+    original, patch = shop.build_all(game, edited(game, "41", "42"))
+    rerun = "rerun", shop.play(original, LATE, lead=50), "--build", patch
+    # By default the confirmation finds it.
+    for flags in [], ["--from", LATE - 50]:
+        report = shop.json(*rerun, *flags, code=None)
+        assert report["verdict"] == "differs" and report["first_difference"]["step"] == 10 * key
     assert [one["kind"] for one in report["obstacles"]] == ["static_set_up"]
 
 

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from duel import Desk
 from harness import BIN, OK, run, wait_until
 
-INPUT, JOIN, LEAVE, BACKEND, CUSTOM, PAUSE = 0, 1, 2, 5, 256, 65535
+INPUT, JOIN, LEAVE, BACKEND, CUSTOM, MARK, PAUSE = 0, 1, 2, 5, 256, 65534, 65535
 AFTER_SECOND_BASE = 2000
 
 LUA_HOST = """
@@ -64,6 +64,11 @@ def engine(members, step, before=""):
           }
           return loaded;
         }""", step, before, ["vector"])
+
+
+def checkpoints(every, last):
+    """Actions that have the room keep one so often. Each is another player's press."""
+    return [(step + 2, MARK, step, "-") for step in range(every, last - every + 1, every)]
 
 
 def edited(text, *pairs):

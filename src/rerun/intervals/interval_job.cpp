@@ -1,0 +1,199 @@
+#include "rerun/intervals/interval_job.hpp"
+
+#include <ranges>
+
+#include "base/container.hpp"
+#include "base/limits.hpp"
+#include "base/log.hpp"
+#include "format/compression.hpp"
+#include "rerun/source/shared_recording.hpp"
+#include "schedule/hand.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+// Fewer are unlikely to have a checkpoint among them, and asking costs every recorder a call.
+constexpr uint64_t kStepsWorthALook = 600;
+constexpr size_t kMostIntervals = 256;
+// A world's file, the pages that the game writes, and those that its watcher and hasher copy.
+constexpr uint64_t kWorldsInAPlay = 4;
+// Each has about ten descriptors and four threads.
+constexpr uint64_t kMostOwnPlays = 64;
+
+unsigned plays_that_fit(const Recording& recording, const Intervals& intervals) {
+  const uint64_t bytes =
+      kWorldsInAPlay * recording.session().world_bytes() + 2 * intervals.builds.library.size();
+  return std::clamp<uint64_t>(std::min(usable_memory() / 2 / bytes, kMostOwnPlays), 1,
+                              intervals.cores);
+}
+
+class IntervalJob {
+ public:
+  IntervalJob(Recording& recording, const Intervals& intervals)
+      : recording_(recording), intervals_(intervals), bounds_{intervals.steps.first} {
+    choose_joints();
+    bounds_.push_back(intervals.steps.last);
+  }
+
+  Agreement play(const IntervalWorkers* workers) {
+    protocol::Query query;
+    if (workers != nullptr && bounds_.size() > 2) {
+      query = workers->query;
+      query.set_body(pack_for_workers(intervals_.builds.library));
+    }
+    if (query.body().empty() || !schedule::is_cheap_to_send(query)) {
+      workers = nullptr;
+      query = {};
+    }
+    os::RealHost real(workers != nullptr ? workers->credentials : os::Credentials());
+    std::vector<schedule::WorkerLoad> found;
+    if (workers != nullptr) found = real.run(workers->find(real.host()));
+    schedule::Job job = job_for(workers);
+    SharedRecording shared(recording_);
+    const auto play_here = [&](const Bytes& play, const schedule::PlayWatcher& watcher,
+                               const std::stop_token& stop) {
+      return play_intervals(*shared.view(),
+                            workers != nullptr ? workers->unwrap(play)
+                                               : format::parse<IntervalPlay>(play, "a play"),
+                            intervals_.builds, watcher, at_hand(stop))
+          .SerializeAsString();
+    };
+    const schedule::Dealt dealt =
+        schedule::deal_with_own_cores(real, {plays_that_fit(recording_, intervals_), play_here},
+                                      std::move(found), query, std::move(job));
+    if (workers != nullptr && workers->on_dealt) workers->on_dealt(dealt, bounds_);
+    return join(dealt, workers);
+  }
+
+ private:
+  void choose_joints() {
+    const StepRange steps = intervals_.steps;
+    std::set<Step> all;
+    if (!intervals_.own_last_hash) {
+      for (const Step step : checkpoints_among(recording_, steps)) all.insert(step);
+    }
+    for (const auto& [step, hash] : intervals_.trail.stones()) {
+      if (steps.first < step && step < steps.last && all.insert(step).second) stones_[step] = hash;
+    }
+    const size_t every = all.size() / kMostIntervals + 1;
+    for (size_t count = 0; const Step step : all) {
+      if (++count % every == 0) bounds_.push_back(step);
+    }
+  }
+
+  schedule::Job job_for(const IntervalWorkers* workers) const {
+    const os::Duration opening = time_to_open(recording_, {bounds_[1], bounds_[1]});
+    const int builds = intervals_.decodes_inputs ? 2 : 1;
+    schedule::Job job{.time_for_a_step = builds * recording_.time_to_play(1)};
+    if (workers != nullptr) job.most_plays = workers->most_plays;
+    for (size_t end = 1; end < bounds_.size(); ++end)
+      job.segments.push_back({bounds_[end] - bounds_[end - 1], true, opening});
+    job.play = [this, workers](size_t first, size_t /*end*/) {
+      const IntervalPlay play = play_from(first);
+      return workers != nullptr ? workers->wrap(play) : play.SerializeAsString();
+    };
+    job.on_progress = [this](uint64_t played) {
+      if (intervals_.progress) intervals_.progress(bounds_[0] + played, intervals_.steps);
+    };
+    return job;
+  }
+
+  IntervalPlay play_from(size_t first) const {
+    IntervalPlay play;
+    play.set_first_step(bounds_[first].number());
+    if (first == 0) {
+      play.set_start(intervals_.start);
+    } else if (const auto stone = stones_.find(bounds_[first]); stone != stones_.end()) {
+      play.set_start(IntervalPlay::STONE);
+      *play.mutable_stone() = intervals_.trail.read(stone->first, stone->second);
+    }
+    for (const Step step : bounds_ | std::views::drop(first + 1)) {
+      IntervalPlay::End& end = *play.add_ends();
+      end.set_step(step.number());
+      if (!intervals_.own_last_hash) continue;
+      end.set_hash(static_cast<uint64_t>(step == bounds_.back() ? *intervals_.own_last_hash
+                                                                : stones_.at(step)));
+    }
+    play.set_has_own_layout(intervals_.own_last_hash.has_value());
+    play.set_decodes_inputs(intervals_.decodes_inputs);
+    const auto& globals = intervals_.builds.patch_player.watched_globals;
+    play.mutable_watched_globals()->insert(globals.begin(), globals.end());
+    return play;
+  }
+
+  AtHand at_hand(const std::stop_token& stop) {
+    const auto on_parting = [this](BareWorld world) {
+      const std::scoped_lock lock(mutex_);
+      if (!parting_ || world.step < parting_->step) parting_ = std::move(world);
+    };
+    return {intervals_.recorded, intervals_.trail.can_keep() ? &intervals_.trail : nullptr,
+            on_parting, stop};
+  }
+
+  Agreement join(const schedule::Dealt& dealt, const IntervalWorkers* workers) {
+    PlayedSteps all;
+    if (dealt.whole) {
+      all = dealt.plays[dealt.whole_play].worker.address() == schedule::OwnCores::kAddress
+                ? format::parse<PlayedSteps>(dealt.whole->body(), "a play")
+                : workers->read_reply(dealt.whole->body());
+    }
+    for (size_t place = 0; place < dealt.segments.size(); ++place) {
+      const auto played =
+          format::parse<PlayedSteps>(dealt.segments[place].played.evidence(), "a segment");
+      // Rule 47: no step is taken on trust, whatever a worker calls finished.
+      if ((place > 0 && Step(all.last_alike()) != bounds_[place]) ||
+          Step(played.last_alike()) > bounds_[place + 1])
+        fail(Cause::kUnavailable, "a worker's answer does not show step {}", bounds_[place]);
+      add_steps(all, played);
+    }
+    if (!all.has_last_alike()) return {};
+    Agreement agreement{.last = std::min(Step(all.last_alike()), bounds_.back()),
+                        .files = all.files()};
+    for (const format::Steps& steps : all.unhashed())
+      agreement.unhashed.add(format::to_range(steps));
+    for (size_t place = 1; place < dealt.segments.size(); ++place) {
+      if (dealt.segments[place].play != dealt.segments[place - 1].play)
+        agreement.splits.push_back(bounds_[place]);
+    }
+    if (parting_ && parting_->step <= agreement.last) agreement.world = parting_;
+    return agreement;
+  }
+
+  Recording& recording_;
+  const Intervals& intervals_;
+  std::vector<Step> bounds_;  // The first step, and the last of each interval.
+  std::map<Step, StateHash> stones_;
+  std::mutex mutex_;  // For the next, while plays run.
+  std::optional<BareWorld> parting_;
+};
+
+}  // namespace
+
+Bytes pack_for_workers(BytesView library) {
+  return format::compress(format::without_debug_info(library));
+}
+
+Bytes unpack_on_worker(BytesView body) { return format::decompress(body, limits::kBuildBytes); }
+
+std::vector<Step> checkpoints_among(Recording& recording, StepRange steps) {
+  const bool is_in_window =
+      recording.has_split_points() && recording.window().spanning(steps) == recording.window();
+  if (is_in_window) {
+    recording.await_split_points(steps);
+  } else if (steps.count() >= kStepsWorthALook) {
+    recording.pieces_around(steps);
+  }
+  return recording.split_points(steps);
+}
+
+Agreement play_side_by_side(Recording& recording, const Intervals& intervals) {
+  IntervalJob job(recording, intervals);
+  try {
+    if (intervals.workers) return job.play(intervals.workers.get());
+  } catch (const Error& error) {
+    log::warning("intervals are played without workers", "error", error.what());
+  }
+  return job.play(nullptr);
+}
+
+}  // namespace tickrec::rerun

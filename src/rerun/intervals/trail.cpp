@@ -1,0 +1,114 @@
+#include "rerun/intervals/trail.hpp"
+
+#include <fcntl.h>
+
+#include "base/files.hpp"
+#include "base/limits.hpp"
+#include "base/log.hpp"
+#include "format/compression.hpp"
+#include "rerun/source/object_cache.hpp"
+#include "sdk/capture/hasher.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+namespace fs = std::filesystem;
+using capture::kPageBytes;
+
+// It is part of each name, so that no release reads another's files.
+constexpr int kVersion = 1;
+constexpr uint64_t kSecondsBetweenStones = 30;
+constexpr uint64_t kMostBytes = 2'000'000'000;
+constexpr size_t kNameLetters = 32;
+
+}  // namespace
+
+uint64_t steps_between_stones(const format::SessionInfo& session) {
+  return kSecondsBetweenStones * session.steps_per_second();
+}
+
+Trail::Trail(const fs::path& cache_folder, BytesView name)
+    : folder_(cache_folder.empty() ? fs::path() : cache_folder / "trails"),
+      prefix_(format::object_id(fmt::format("{} {}", kVersion, name)).hex(), 0, kNameLetters) {}
+
+fs::path Trail::file_of(Step step, StateHash hash) const {
+  return folder_ / fmt::format("{}-{}-{}", prefix_, step.number(), static_cast<uint64_t>(hash));
+}
+
+std::map<Step, StateHash> Trail::stones() const {
+  std::map<Step, StateHash> stones;
+  std::error_code gone;
+  for (const fs::directory_entry& file : fs::directory_iterator(folder_, gone)) {
+    const std::string name = file.path().filename();
+    if (!name.starts_with(prefix_)) continue;
+    uint64_t step = 0, hash = 0;
+    char dash = 0;
+    std::istringstream(name.substr(prefix_.size())) >> dash >> step >> dash >> hash;
+    if (file.path() == file_of(Step(step), StateHash{hash})) stones[Step(step)] = StateHash{hash};
+  }
+  return stones;
+}
+
+Stone Trail::read(Step step, StateHash hash) const try {
+  auto stone = format::parse<Stone>(read_file(file_of(step, hash)), "a trail");
+  std::error_code gone;
+  fs::last_write_time(file_of(step, hash), fs::file_time_type::clock::now(), gone);
+  return stone;
+} catch (const Error& error) {
+  log::debug("trail not read", "error", error.what());
+  return {};
+}
+
+// Neither synced nor renamed into place: a partial file fails its hash, and is written again.
+void Trail::keep(const Stone& stone) const try {
+  if (!can_keep()) return;
+  fs::create_directories(folder_);
+  const fs::path path = file_of(Step(stone.step()), StateHash{stone.hash()});
+  const Fd file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), "cache it");
+  write_all(file.get(), stone.SerializeAsString());
+  trim_folder(folder_, kMostBytes);
+} catch (const std::runtime_error& error) {
+  log::debug("trail not cached", "error", error.what());
+}
+
+StoneCutter::StoneCutter(const Stone& start) : pages_(start.pages().begin(), start.pages().end()) {
+  if (start.has_base_step()) base_step_ = start.base_step();
+}
+
+void StoneCutter::note(const Replay& replay) {
+  pages_.insert(replay.answer().pages().begin(), replay.answer().pages().end());
+}
+
+Stone StoneCutter::cut(const Replay& replay) const {
+  const BytesView world = replay.player().world().view();
+  Stone stone;
+  stone.set_step(replay.step().number());
+  stone.set_hash(replay.answer().hash());
+  stone.set_world_bytes(world.size());
+  if (base_step_) stone.set_base_step(*base_step_);
+  Bytes content;
+  for (const uint32_t page : pages_) {
+    stone.add_pages(page);
+    content.append(world.substr(page * kPageBytes, kPageBytes));
+  }
+  stone.set_content(format::compress(content));
+  return stone;
+}
+
+void lay(const Stone& stone, WorldFile& world) {
+  const uint64_t size = stone.world_bytes();
+  const auto lies_inside = [&](uint32_t page) { return page < size / kPageBytes; };
+  if (size < world.view().size() || size > limits::kWorldBytes || size % kPageBytes != 0 ||
+      std::cmp_greater(stone.pages_size(), size / kPageBytes) ||
+      !std::ranges::all_of(stone.pages(), lies_inside))
+    fail(Cause::kDamaged, "a cached world does not fit");
+  Bytes content(stone.pages_size() * kPageBytes, '\0');
+  format::decompress_into(stone.content(), content);
+  world.grow(size);
+  for (ByteReader in(content); const uint32_t page : stone.pages())
+    world.write(page * kPageBytes, in.raw(kPageBytes));
+  if (capture::hash_from_scratch(world.view()) != StateHash{stone.hash()})
+    fail(Cause::kDamaged, "a cached world does not have its hash");
+}
+
+}  // namespace tickrec::rerun
