@@ -26,7 +26,8 @@ docs/internals/verdicts.md has its conditions. It never gives a verdict of its o
 
 ### What is left of the search for statics
 
-A pass that will be confirmed skips it, since the patch's own room fills its own statics. So a default verdict has one pass.
+A pass that the induction confirms skips it, since the patch's own room has filled its own statics. So a harmless patch has one pass.
+If the induction ends early, the search for first writes still runs, to name the static. Leaving it out gave the same verdicts, but 42 tests of those names failed.
 A verdict that will not be confirmed keeps it: with `--from`, in `bisect`, or for a patch that differs. There it mostly plays 10 s, where the pass would play the session.
 When it needs all earlier steps, it asks the same pass.
 

@@ -24,7 +24,7 @@ unsigned plays_that_fit(const Recording& recording, const Intervals& intervals) 
   const uint64_t bytes =
       kWorldsInAPlay * recording.session().world_bytes() + 2 * intervals.builds.library.size();
   return std::clamp<uint64_t>(std::min(usable_memory() / 2 / bytes, kMostOwnPlays), 1,
-                              intervals.cores);
+                              std::min(intervals.cores, usable_processors()));
 }
 
 class IntervalJob {

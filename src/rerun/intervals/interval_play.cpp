@@ -106,15 +106,17 @@ class Walker {
       const Stone& stone = play_.stone();
       if (Step(stone.step()) != steps_.first) return std::nullopt;
       const std::optional<BareWorld> base =
-          stone.has_base_step() ? restore(Step(stone.base_step())) : open_room();
+          stone.has_base_step() ? restore_checkpoint(recording_, Step(stone.base_step()))
+                                : open_room();
       if (!base) return std::nullopt;
       lay(stone, *base->file);
       cutter_.emplace(stone);
       return snapshot_of({steps_.first, StateHash{stone.hash()}, base->file});
     }
     const std::optional<BareWorld> world =
-        at_hand_.recorded && at_hand_.recorded->step == steps_.first ? at_hand_.recorded
-                                                                     : restore(steps_.first);
+        at_hand_.recorded && at_hand_.recorded->step == steps_.first
+            ? at_hand_.recorded
+            : restore_checkpoint(recording_, steps_.first);
     if (!world && play_.start() == IntervalPlay::CHECKPOINT) return std::nullopt;
     if (!world) return snapshot_of(catch_up());
     Stone base;
@@ -131,15 +133,6 @@ class Walker {
             .library = Bytes(builds_.library),
             .log_cursor = LogCursor(recording_, recording_.plan(steps_), world.step),
             .seed = recording_.session().seed()};
-  }
-
-  std::optional<BareWorld> restore(Step step) {
-    if (!has_checkpoint(recording_, step)) recording_.pieces_around({step, step});
-    if (!has_checkpoint(recording_, step)) return std::nullopt;
-    const auto file = std::make_shared<WorldFile>();
-    const Opening opening = open_steps(recording_, {step, step}, format::DebugInfo::kWithout, file);
-    if (opening.step != step) return std::nullopt;
-    return BareWorld{step, opening.hash, file};
   }
 
   BareWorld open_room() {
@@ -312,6 +305,15 @@ class Walker {
 };
 
 }  // namespace
+
+std::optional<BareWorld> restore_checkpoint(Recording& recording, Step step) {
+  if (!has_checkpoint(recording, step)) recording.pieces_around({step, step});
+  if (!has_checkpoint(recording, step)) return std::nullopt;
+  const auto file = std::make_shared<WorldFile>();
+  const Opening opening = open_steps(recording, {step, step}, format::DebugInfo::kWithout, file);
+  if (opening.step != step) return std::nullopt;
+  return BareWorld{step, opening.hash, file};
+}
 
 PlayedSteps play_intervals(Recording& recording, const IntervalPlay& play,
                            const IntervalBuilds& builds, const schedule::PlayWatcher& watcher,

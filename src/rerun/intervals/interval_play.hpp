@@ -20,6 +20,9 @@ struct BareWorld {
   std::shared_ptr<WorldFile> file;
 };
 
+// Nothing unless that very step has a checkpoint in reach. Throws as open_steps() does.
+std::optional<BareWorld> restore_checkpoint(Recording& recording, Step step);
+
 // What a play can have and give only within its caller's process.
 struct AtHand {
   std::optional<BareWorld> recorded;  // For a start from the RECORDED_WORLD.

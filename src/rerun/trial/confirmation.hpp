@@ -9,6 +9,9 @@ namespace tickrec::rerun {
 bool needs_confirming(Recording& recording, const Trial& trial, const PatchedStart& start,
                       const Report& window);
 
+// Tells whoever waits of the window's result.
+void announce_confirming(const Trial& trial, const Report& window);
+
 // `window` is of a patch that took the recorded world over. That world may have kept the old code's
 // work, and may lack what the patch would have made. So if the patch passes or stops there, it also
 // plays the session from step 0: by induction as far as that goes (rule 46), and then in one

@@ -155,7 +155,10 @@ std::vector<Obstacle> obstacles_behind(const Report& report, const graft::Graft&
   if (!graft.depends_on_world() || verdict == Verdict::kDiverged) return {};
   const bool is_a_pass =
       report.patched && (verdict == Verdict::kIdentical || verdict == Verdict::kEquivalent);
-  if (is_a_pass && occasion.will_be_confirmed) return {};
+  if (is_a_pass && occasion.before_confirming && patch.induction) {
+    occasion.before_confirming();
+    if (patch.induction->makes_the_same_start()) return {};
+  }
   return try_late_set_up(occasion, patch, is_a_pass);
 }
 

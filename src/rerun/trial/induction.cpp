@@ -12,7 +12,7 @@ constexpr uint64_t kFewestSecondsOfAServer = 120;
 
 Trial without_question(const Trial& trial) {
   return {.steps = trial.steps,
-          .jobs = std::min(trial.jobs, usable_processors()),
+          .jobs = trial.jobs,
           .player = trial.player.silent(),
           .progress = trial.progress,
           .workers = trial.workers,
@@ -56,7 +56,7 @@ std::optional<Agreement> Induction::ahead(Step last) {
   const format::SessionInfo& session = recording_.session();
   const StepRange steps{start_.step, last};
   const bool is_long = last - start_.step >= kFewestSecondsOfAServer * session.steps_per_second();
-  if (last <= start_.step || (trial_.jobs == 1 && !trial_.workers) ||
+  if (last <= start_.step || (std::min(trial_.jobs, usable_processors()) == 1 && !trial_.workers) ||
       (!is_long && (server_wire::Config::is_a_servers(session.config()) ||
                     checkpoints_among(recording_, steps).empty())))
     return std::nullopt;

@@ -196,7 +196,8 @@ class LateSetUp {
                             with_other_memory(filled, after.world(), recorded_.view()).empty();
                         if (is_each_filled_once) remove_from(rewritten, filled);
                       });
-    if (is_strict_ && obstacles_.empty() && !rewritten.empty()) try_all_writes(start, written);
+    if (is_strict_ && obstacles_.empty() && !rewritten.empty() && !occasion_.before_confirming)
+      try_all_writes(start, written);
   }
 
   // The patch plays every kept step before the window, and must itself make the statics that it has

@@ -27,7 +27,8 @@ struct PatchedStart {
   // A graft that opens a room of its own. The same hash then means the same world.
   bool has_recorded_addresses = false;
   bool changes_only_scripts = false;
-  std::optional<RecordedFiles> earlier_files;  // If the patch has just played its way here.
+  // If the patch plays its way here. They may be known only once `obstacles_behind` has been asked.
+  std::shared_ptr<RecordedFiles> earlier_files;
 
   // Whether the original must play too, since the log does not say in which step it decodes what.
   bool decodes_inputs() const;
@@ -56,8 +57,10 @@ struct Occasion {
   const Snapshot recorded;
   const PlayerOptions patch_player;  // The trial's, for a process that runs the patch's code.
   std::vector<Obstacle> obstacles;
-  // The patch will play the session in a room of its own, which shows all that it sets up.
-  bool will_be_confirmed = false;
+  // Set if the patch is to play the session in a room of its own, which shows all that it sets up.
+  // Whoever begins that play early calls it first.
+  std::function<void()> before_confirming;
+  bool has_previewed = false;
 };
 
 // Gives a start only if it is shown to be safe (rule 22). Otherwise it notes every obstacle that it

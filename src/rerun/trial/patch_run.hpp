@@ -10,6 +10,7 @@ struct PatchRun {
   // diverged.
   std::optional<PatchedStart> start;
   PlayerOptions patch_player;
+  bool is_announced = false;  // The user has been told its result, and that it is being confirmed.
 };
 
 // What the caller does with a run.

@@ -140,44 +140,6 @@ bool is_after_loading(const Report& report) {
          report.first_difference->step > report.loaded->step;
 }
 
-std::string verdict_line(const Report& report) {
-  switch (report.verdict()) {
-    case Verdict::kInconclusive: {
-      const Doubt why = report.why_inconclusive().value();
-      return fmt::format("Inconclusive: {}\n{}\n", why.reason, why.advice);
-    }
-    case Verdict::kDiverged:
-      return fmt::format("Diverged: this build is not deterministic. It {}.\n",
-                         report.original.stop->how);
-    case Verdict::kCrashed:
-      return fmt::format("Crashed: the patched build {}.\n", report.patched->stop->how);
-    case Verdict::kDiffers:
-      return fmt::format(
-          "Differs: the patch {} step {}, of {}.\n",
-          report.possible_difference || is_after_loading(report) ? "changes" : "first changes",
-          report.first_difference->step, report.steps);
-    case Verdict::kEquivalent:
-      return fmt::format(
-          "Equivalent: the same values and messages in {}, but other bytes from step {}.\n",
-          report.steps, report.covered.by_values.ranges().front().first);
-    default:
-      break;
-  }
-  if (report.patched)
-    return fmt::format("No difference in state or messages, in {}.\n", report.steps);
-  uint64_t verified = report.steps.count();
-  for (const StepRange steps : report.unverified.ranges()) verified -= steps.count();
-  if (report.original.stop) verified -= report.steps.last - (report.original.stop->step - 1);
-  // Nothing vouches for unhashed steps at the end.
-  const bool ends_unhashed = report.unverified.covers({report.steps.last, report.steps.last});
-  const StepRange matched{report.steps.first, ends_unhashed
-                                                  ? report.last_matched.value_or(report.steps.first)
-                                                  : report.steps.last};
-  return fmt::format(
-      "Identical: {} re-ran, and {} the live room's.\n", matched,
-      verified == 1 ? "its hash matches" : fmt::format("all {} hashes match", verified));
-}
-
 std::string divergence_lines(const Report& report) {
   std::string text;
   if (report.from_live) {
@@ -235,6 +197,44 @@ std::string findings(const Report& report) {
 }
 
 }  // namespace
+
+std::string verdict_line(const Report& report) {
+  switch (report.verdict()) {
+    case Verdict::kInconclusive: {
+      const Doubt why = report.why_inconclusive().value();
+      return fmt::format("Inconclusive: {}\n{}\n", why.reason, why.advice);
+    }
+    case Verdict::kDiverged:
+      return fmt::format("Diverged: this build is not deterministic. It {}.\n",
+                         report.original.stop->how);
+    case Verdict::kCrashed:
+      return fmt::format("Crashed: the patched build {}.\n", report.patched->stop->how);
+    case Verdict::kDiffers:
+      return fmt::format(
+          "Differs: the patch {} step {}, of {}.\n",
+          report.possible_difference || is_after_loading(report) ? "changes" : "first changes",
+          report.first_difference->step, report.steps);
+    case Verdict::kEquivalent:
+      return fmt::format(
+          "Equivalent: the same values and messages in {}, but other bytes from step {}.\n",
+          report.steps, report.covered.by_values.ranges().front().first);
+    default:
+      break;
+  }
+  if (report.patched)
+    return fmt::format("No difference in state or messages, in {}.\n", report.steps);
+  uint64_t verified = report.steps.count();
+  for (const StepRange steps : report.unverified.ranges()) verified -= steps.count();
+  if (report.original.stop) verified -= report.steps.last - (report.original.stop->step - 1);
+  // Nothing vouches for unhashed steps at the end.
+  const bool ends_unhashed = report.unverified.covers({report.steps.last, report.steps.last});
+  const StepRange matched{report.steps.first, ends_unhashed
+                                                  ? report.last_matched.value_or(report.steps.first)
+                                                  : report.steps.last};
+  return fmt::format(
+      "Identical: {} re-ran, and {} the live room's.\n", matched,
+      verified == 1 ? "its hash matches" : fmt::format("all {} hashes match", verified));
+}
 
 std::string cut_short_text(const Report& report) {
   const DoubtfulStep& cut = report.cut_short.value();

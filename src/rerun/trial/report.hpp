@@ -111,7 +111,9 @@ std::string_view name_of(CheckResult::Outcome outcome);
 Json to_json(const Report& report);
 // Whole lines, safe for a terminal. The first is the verdict, and the last any proof's.
 std::string to_text(const Report& report);
-// The last of those.
+// The first of those, with the advice on a doubt.
+std::string verdict_line(const Report& report);
+// The last.
 std::string proof_line(const Proof& proof);
 // Pairs of first and last step.
 Json to_json(const StepSet& steps);

@@ -41,6 +41,11 @@ bool have_same_values(const types::WorldView& original, const types::WorldView& 
   return found.values.empty() && !found.unsettled && found.redefined.empty();
 }
 
+bool have_other_values(const types::WorldView& original, const types::WorldView& patched,
+                       const types::Comparison::Options& options) {
+  return !types::Comparison(original, patched, options).compare().values.empty();
+}
+
 SideBySide::SideBySide(const Replay& original, const Replay& patched,
                        const types::Comparison::Options& options, Report& report)
     : original_(original),

@@ -9,6 +9,10 @@ namespace tickrec::rerun {
 bool have_same_values(const types::WorldView& original, const types::WorldView& patched,
                       const types::Comparison::Options& options);
 
+// Whether some value certainly differs.
+bool have_other_values(const types::WorldView& original, const types::WorldView& patched,
+                       const types::Comparison::Options& options);
+
 // Compares the values of two builds whose bytes differ, step after step. It explains a difference,
 // and cannot make one vanish (rule 20). Both replays are watched, and must outlive its last use.
 class SideBySide {

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "rerun/replay/replay.hpp"
+#include "rerun/intervals/trail.hpp"
 
 namespace tickrec::rerun {
 
@@ -22,6 +22,10 @@ class WorldCache {
   std::optional<Snapshot> read(const std::filesystem::path& file) const;
   static void note_use(const std::filesystem::path& file);
   void keep(const Snapshot& reached) const;
+  // The way to that file's world.
+  Trail trail_to(const std::filesystem::path& file) const {
+    return {folder_.parent_path(), file.filename().native()};
+  }
 
  private:
   const std::filesystem::path folder_;
