@@ -13,7 +13,6 @@
 namespace tickrec::format {
 namespace {
 
-// The first is still written where it will do, so that older workers can read it.
 constexpr uint8_t kVersionWithOneDelta = 1;
 constexpr uint8_t kVersion = 2;
 
@@ -81,16 +80,14 @@ StateHash Manifest::hash() const {
 Bytes encode_manifest(const Manifest& manifest) {
   Bytes content;
   ByteWriter out(content);
-  const bool fits_first =
-      std::ranges::all_of(manifest.chunks, [](const Chunk& chunk) { return chunk.deltas.empty(); });
-  out.fixed(fits_first ? kVersionWithOneDelta : kVersion);
+  out.fixed(kVersion);
   out.varint(manifest.step.number());
   out.varint(manifest.world_bytes);
   for (const Chunk& chunk : manifest.chunks) {
     out.fixed(chunk.hash);
     write_ref(out, chunk.key);
     for (const ObjectRef& delta : chunk.deltas) write_ref(out, delta);
-    if (!fits_first || chunk.key) write_ref(out, std::nullopt);
+    write_ref(out, std::nullopt);
   }
   return content;
 }
@@ -122,14 +119,30 @@ Manifest decode_manifest(BytesView content) {
   return manifest;
 }
 
+// Where zstd finds nothing but the zeroes, dropping those gives as much in a fifth of the time.
+// A sample that is mostly zeroes says too little of the rest.
+Bytes encode_key(std::span<const char> chunk) {
+  const BytesView raw(chunk.data(), chunk.size());
+  const std::optional<Bytes> sample = sample_of(raw);
+  const size_t kept_bytes = sample ? sizeof(uint64_t) * nonzero_words(*sample) : 0;
+  const bool is_random =
+      sample && kept_bytes >= sample->size() / 4 && compress(*sample).size() >= kept_bytes;
+  // Lines have masks, so with no zeroes they are the larger, and zstd gives up quickly.
+  const bool has_zeroes = sample && kept_bytes < sample->size() - sample->size() / 16;
+  return is_random && has_zeroes ? encode_plain_lines(chunk) : compress(raw);
+}
+
+void restore_key(BytesView content, std::span<char> out) {
+  if (!are_lines(content)) return decompress_into(content, out);
+  std::ranges::fill(out, '\0');
+  apply_lines(content, out);
+}
+
+// A chunk with no key begins with lines, which come to the same.
 void restore_chunk(std::span<const BytesView> contents, std::span<char> out) {
-  if (contents.empty() || are_lines(contents.front())) {
-    std::ranges::fill(out, '\0');
-  } else {
-    decompress_into(contents.front(), out);
-    contents = contents.subspan(1);
-  }
-  for (const BytesView delta : contents) apply_delta(delta, out);
+  if (contents.empty()) return void(std::ranges::fill(out, '\0'));
+  restore_key(contents.front(), out);
+  for (const BytesView delta : contents.subspan(1)) apply_delta(delta, out);
 }
 
 void apply_delta(BytesView delta, std::span<char> chunk) {
@@ -173,6 +186,15 @@ bool CheckpointWriter::add_if_small(uint64_t hash, Delta& delta) {
   return true;
 }
 
+bool CheckpointWriter::add_link(uint64_t hash, Delta& delta) {
+  const uint64_t key_bytes = delta.basis.key.value().size;
+  if (delta.lines.size() > most_for_delta(key_bytes, Piece::SHORTCUT) ||
+      delta_bytes(delta) > 2 * key_bytes)
+    return false;
+  add_delta(hash, std::move(delta));
+  return true;
+}
+
 bool CheckpointWriter::add(std::span<const char> bytes, uint64_t hash, std::optional<Delta> delta,
                            Piece::Kind kind) {
   if (is_zeroes({bytes.data(), bytes.size()})) {
@@ -180,7 +202,7 @@ bool CheckpointWriter::add(std::span<const char> bytes, uint64_t hash, std::opti
     return false;
   }
   if (delta && add_if_small(hash, *delta)) return true;
-  Bytes whole = compress({bytes.data(), bytes.size()});
+  Bytes whole = encode_key(bytes);
   if (delta && delta->lines.size() < most_for_delta(whole.size(), kind) &&
       delta->basis.key->size + delta_bytes(*delta) <= 2 * whole.size()) {
     add_delta(hash, std::move(*delta));

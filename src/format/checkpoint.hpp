@@ -57,6 +57,11 @@ Bytes encode_manifest(const Manifest& manifest);
 // A checkpoint's manifest is the first object of its piece. Throws kDamaged.
 Manifest decode_manifest(BytesView content);
 
+// The content of a key object. Equal chunks give equal keys, which is what lets rooms share them.
+Bytes encode_key(std::span<const char> chunk);
+// Throws kDamaged.
+void restore_key(BytesView content, std::span<char> out);
+
 // Fills `out`, which is chunk_of(world, index), from the contents of that chunk's objects(). Chunks
 // can be restored in any order and on any thread, as their objects arrive. Several may name one
 // object. Throws kDamaged.
@@ -102,6 +107,9 @@ class CheckpointWriter {
   // The same, for a delta so small that the chunk's bytes are not needed to tell. Otherwise it
   // returns false, and changes nothing.
   bool add_if_small(uint64_t hash, Delta& delta);
+  // The same for a split point, which is read once and must be sent in haste: a restore may then
+  // read three times the old key.
+  bool add_link(uint64_t hash, Delta& delta);
 
   // The new objects so far, for a caller that has a better place for them.
   std::vector<Object> take_objects() { return std::exchange(objects_, {}); }

@@ -6,6 +6,9 @@
 #include <map>
 #include <random>
 
+#include "format/compression.hpp"
+#include "format/lines.hpp"
+
 namespace tickrec::format {
 namespace {
 
@@ -114,13 +117,21 @@ TEST_F(CheckpointTest, ARestoreNeverReadsMoreThanTwiceAFullCheckpoint) {
 TEST_F(CheckpointTest, AManifestKeepsSeveralDeltasWithOrWithoutAKey) {
   randomise(0, kChunkBytes);
   Manifest manifest = manifest_of(save());
-  EXPECT_EQ(encode_manifest(manifest)[0], 1);
   const ObjectRef object = *manifest.chunks[0].key;
   manifest.chunks[0].deltas.assign(kMostDeltas, object);
   manifest.chunks[2].deltas = {object};
   EXPECT_TRUE(decode_manifest(encode_manifest(manifest)) == manifest);
   manifest.chunks[0].deltas.push_back(object);
   EXPECT_THROW(decode_manifest(encode_manifest(manifest)), Error);
+}
+
+TEST(Manifests, OfTheFirstVersionAreStillRead) {
+  const ObjectRef key{object_id("key"), 3};
+  const Bytes hash(sizeof(uint64_t), '\0');
+  Bytes content = "\x01\x07";
+  ByteWriter(content).varint(2 * kChunkBytes);
+  content += hash + '\x03' + key.id.bytes() + '\0' + hash + '\0';
+  EXPECT_TRUE(decode_manifest(content) == (Manifest{Step(7), 2 * kChunkBytes, {{.key = key}, {}}}));
 }
 
 TEST_F(CheckpointTest, ACutOrPaddedManifestIsDamaged) {
@@ -137,6 +148,28 @@ TEST_F(CheckpointTest, AnObjectOfTheWrongSizeIsDamaged) {
   world_.back() = 1;
   const Manifest manifest = manifest_of(save());
   EXPECT_THROW(restore_chunk(contents(manifest.chunks[3]), chunk_of(std::span(world_), 0)), Error);
+}
+
+TEST(Keys, DropZeroesWhereZstdFindsNothingElse) {
+  std::mt19937_64 random(1);
+  const auto chunk_of_words = [](const auto& word_at) {
+    Bytes chunk;
+    for (size_t at = 0; at < kChunkBytes / 8; ++at) ByteWriter(chunk).fixed<uint64_t>(word_at(at));
+    return chunk;
+  };
+  const Bytes sparse = chunk_of_words([&](size_t at) { return at % 8 < 4 ? random() : 0; });
+  const Bytes dense = chunk_of_words([&](size_t /*at*/) { return random(); });
+  const Bytes orderly = chunk_of_words([](size_t at) { return at % 8 < 4 ? at % 1000 : 0; });
+  Bytes repeated;
+  while (repeated.size() < kChunkBytes) repeated += sparse.substr(0, 16384);
+  for (const Bytes& chunk : {sparse, dense, orderly, repeated}) {
+    const Bytes key = encode_key(chunk);
+    EXPECT_EQ(are_lines(key), chunk == sparse);
+    EXPECT_LE(key.size(), compress(chunk).size() * 103 / 100);
+    Bytes restored(kChunkBytes, 'x');
+    restore_key(key, restored);
+    EXPECT_TRUE(restored == chunk);
+  }
 }
 
 }  // namespace

@@ -20,6 +20,20 @@ Bytes compress(BytesView raw, int level) {
   return frame;
 }
 
+// The slices are a power of two apart where `raw` is a whole chunk, so they show its repeats too.
+std::optional<Bytes> sample_of(BytesView raw) {
+  constexpr size_t kSlices = 8;
+  constexpr size_t kSliceBytes = 512;
+  constexpr size_t kLineBytes = 64;
+  const size_t stride = raw.size() / kSlices / kLineBytes * kLineBytes;
+  if (stride < 4 * kSliceBytes) return std::nullopt;
+  Bytes sample;
+  sample.reserve(kSlices * kSliceBytes);
+  for (size_t slice = 1; slice <= kSlices; ++slice)
+    sample += raw.substr(slice * stride - kSliceBytes, kSliceBytes);
+  return sample;
+}
+
 Bytes decompress(BytesView frame, size_t limit) {
   // An unknown size and an error are both reported as huge sizes.
   const auto size = ZSTD_getFrameContentSize(frame.data(), frame.size());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "base/bytes.hpp"
@@ -8,6 +9,9 @@
 namespace tickrec::format {
 
 Bytes compress(BytesView raw, int level = 1);
+// A few KiB from all over `raw`, by which to tell whether it is worth compressing. Nothing if it is
+// too short for that to save time.
+std::optional<Bytes> sample_of(BytesView raw);
 // Throws kDamaged if the frame is bad or holds more than `limit` bytes.
 Bytes decompress(BytesView frame, size_t limit);
 // Throws kDamaged unless the frame fills `out` exactly.

@@ -1,5 +1,7 @@
 #include "format/lines.hpp"
 
+#include <immintrin.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -19,30 +21,28 @@ constexpr size_t kPageLines = 64;
 constexpr size_t kPageBytes = kPageLines * sizeof(Line);
 constexpr size_t kMostPages = 64;
 constexpr size_t kMostBodyBytes = 8 + kMostPages * (8 + kPageLines + kPageBytes);
+// The build cannot count on an instruction for it.
+constexpr auto kBitCounts = [] {
+  std::array<uint8_t, 256> counts{};
+  for (unsigned byte = 0; byte < counts.size(); ++byte) counts[byte] = std::popcount(byte);
+  return counts;
+}();
 
 // Each kind of mask, and the words, are kept apart, since they compress differently.
 class Encoder {
  public:
   void add_page(size_t page, const char* bytes) {
-    uint64_t lines = 0;
-    for (size_t index = 0; index < kPageLines; ++index) {
-      Line line;
-      std::memcpy(&line, bytes + index * sizeof line, sizeof line);
-      Word any = 0;
-      for (const Word word : line) any |= word;
-      if (any == 0) continue;
-      lines |= uint64_t{1} << index;
-      add_line(line);
-    }
+    static const bool has_avx512 = __builtin_cpu_supports("avx512f");
+    const uint64_t lines = has_avx512 ? add_lines_with_avx512(bytes) : add_lines(bytes);
     if (lines == 0) return;
     line_masks_[std::popcount(pages_)] = lines;
     pages_ |= uint64_t{1} << page;
   }
 
   // Leaves it empty.
-  Bytes take_body() {
-    Bytes body;
-    body.reserve(8 + sizeof line_masks_ + lines_ + words_ * sizeof(Word));
+  Bytes take_plain() {
+    Bytes body(1, static_cast<char>(Coding::kPlain));
+    body.reserve(9 + sizeof line_masks_ + lines_ + words_ * sizeof(Word));
     const auto append = [&](const void* data, size_t size) {
       body.append(static_cast<const char*>(data), size);
     };
@@ -55,6 +55,39 @@ class Encoder {
   }
 
  private:
+  // Both return a bit for each line of the page that is not zero.
+  uint64_t add_lines(const char* page) {
+    uint64_t lines = 0;
+    for (size_t index = 0; index < kPageLines; ++index) {
+      Line line;
+      std::memcpy(&line, page + index * sizeof line, sizeof line);
+      Word any = 0;
+      for (const Word word : line) any |= word;
+      if (any == 0) continue;
+      lines |= uint64_t{1} << index;
+      add_line(line);
+    }
+    return lines;
+  }
+
+  [[gnu::target("avx512f,popcnt")]] uint64_t add_lines_with_avx512(const char* page) {
+    uint64_t lines = 0;
+    uint8_t* mask = &word_masks_[lines_];
+    Word* out = &values_[words_];
+    for (size_t index = 0; index < kPageLines; ++index) {
+      const __m512i line = _mm512_loadu_si512(page + index * sizeof(Line));
+      const __mmask8 words = _mm512_test_epi64_mask(line, line);
+      _mm512_storeu_si512(out, _mm512_maskz_compress_epi64(words, line));
+      out += __builtin_popcount(words);
+      *mask = words;
+      mask += static_cast<int>(words != 0);
+      lines |= uint64_t{words != 0} << index;
+    }
+    lines_ = mask - word_masks_.data();
+    words_ = out - values_.data();
+    return lines;
+  }
+
   // With no branch, since none could be predicted.
   void add_line(const Line& line) {
     unsigned mask = 0;
@@ -97,6 +130,22 @@ void xor_word(std::span<char> chunk, size_t at, const char* value) {
   for (char& byte : chunk.subspan(at)) byte ^= *value++;
 }
 
+[[gnu::target("avx512f")]] void xor_line_with_avx512(char* line, uint8_t words,
+                                                     const char* values) {
+  _mm512_storeu_si512(line,
+                      _mm512_loadu_si512(line) ^ _mm512_maskz_expandloadu_epi64(words, values));
+}
+
+void xor_line(std::span<char> chunk, size_t at, uint8_t words, const char* values) {
+  static const bool has_avx512 = __builtin_cpu_supports("avx512f");
+  if (has_avx512 && at + sizeof(Line) <= chunk.size())
+    return xor_line_with_avx512(&chunk[at], words, values);
+  for_each_bit(words, [&](size_t word) {
+    xor_word(chunk, at + word * sizeof(Word), values);
+    values += sizeof(Word);
+  });
+}
+
 void apply_body(BytesView body, std::span<char> chunk) {
   ByteReader in(body);
   const auto pages = in.fixed<uint64_t>();
@@ -109,12 +158,11 @@ void apply_body(BytesView body, std::span<char> chunk) {
   size_t next_mask = 0, next_value = 0;
   for_each_bit(pages, [&](size_t page) {
     for_each_bit(line_masks[page], [&](size_t line) {
-      for_each_bit(static_cast<uint8_t>(word_masks[next_mask++]), [&](size_t word) {
-        if (values.size() - next_value < sizeof(Word)) fail_as_damaged();
-        xor_word(chunk, page * kPageBytes + line * sizeof(Line) + word * sizeof(Word),
-                 &values[next_value]);
-        next_value += sizeof(Word);
-      });
+      const auto words = static_cast<uint8_t>(word_masks[next_mask++]);
+      const size_t bytes = kBitCounts[words] * sizeof(Word);
+      if (values.size() - next_value < bytes) fail_as_damaged();
+      xor_line(chunk, page * kPageBytes + line * sizeof(Line), words, values.data() + next_value);
+      next_value += bytes;
     });
   });
   if (next_value != values.size()) fail_as_damaged();
@@ -122,7 +170,7 @@ void apply_body(BytesView body, std::span<char> chunk) {
 
 }  // namespace
 
-Bytes encode_lines(std::span<const char> difference, uint64_t pages) {
+Bytes encode_plain_lines(std::span<const char> difference, uint64_t pages) {
   TICKREC_ASSERT(difference.size() <= kMostPages * kPageBytes);
   thread_local Encoder encoder;
   for_each_bit(pages, [&](size_t page) {
@@ -133,11 +181,18 @@ Bytes encode_lines(std::span<const char> difference, uint64_t pages) {
     std::ranges::copy(rest, padded.begin());
     encoder.add_page(page, padded.data());
   });
-  const Bytes body = encoder.take_body();
+  return encoder.take_plain();
+}
+
+Bytes encode_lines(std::span<const char> difference, uint64_t pages) {
+  Bytes plain = encode_plain_lines(difference, pages);
+  const BytesView body = BytesView(plain).substr(1);
+  const std::optional<Bytes> sample = sample_of(body);
+  if (sample && compress(*sample).size() >= sample->size()) return plain;
   const Bytes frame = compress(body);
   // Below an eighth, what it saves is not worth a reader's time.
-  const bool pays = frame.size() < body.size() - body.size() / 8;
-  return static_cast<char>(pays ? Coding::kCompressed : Coding::kPlain) + (pays ? frame : body);
+  if (frame.size() >= body.size() - body.size() / 8) return plain;
+  return static_cast<char>(Coding::kCompressed) + frame;
 }
 
 bool are_lines(BytesView content) {

@@ -12,6 +12,9 @@ namespace tickrec::format {
 // read, and the rest count as zeroes.
 Bytes encode_lines(std::span<const char> difference, uint64_t pages = ~uint64_t{0});
 
+// The same, but never compressed.
+Bytes encode_plain_lines(std::span<const char> difference, uint64_t pages = ~uint64_t{0});
+
 // Whether `content` is meant as such lines, and not as a zstd frame.
 bool are_lines(BytesView content);
 

@@ -8,7 +8,6 @@
 
 #include "format/build.hpp"
 #include "format/checkpoint.hpp"
-#include "format/compression.hpp"
 #include "format/recipe.hpp"
 #include "format/stored_readings.hpp"
 #include "protocol/fetcher.hpp"
@@ -58,7 +57,7 @@ bool is_small(const MakeChunks& request) { return format::may_be_only_a_recipe(r
 
 Bytes key_of(const rerun::WorldFile& world, size_t chunk) {
   const std::span<char> bytes = format::chunk_of(world.bytes(), chunk);
-  return format::compress({bytes.data(), bytes.size()});
+  return format::encode_key(bytes);
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #include "simulation/fake_worker.hpp"
 
-#include "format/compression.hpp"
+#include "format/checkpoint.hpp"
 #include "protocol/fetcher.hpp"
 #include "sdk/capture/page_hash.hpp"
 
@@ -49,7 +49,7 @@ os::Task<MakeChunks::Reply> FakeWorker::make(MakeChunks request) {
   for (const uint32_t index : request.chunks()) {
     const std::span<char> chunk = format::chunk_of(std::span(world), index);
     if (lies) ++chunk.back();
-    reply.add_keys(format::compress({chunk.data(), chunk.size()}));
+    reply.add_keys(format::encode_key(chunk));
     ++keys_made;
   }
   co_return reply;

@@ -3,7 +3,6 @@
 #include "base/log.hpp"
 #include "base/text.hpp"
 #include "format/checkpoint.hpp"
-#include "format/compression.hpp"
 #include "format/recipe.hpp"
 #include "recorder/store/listing.hpp"
 #include "recorder/store/requests.hpp"
@@ -30,7 +29,7 @@ constexpr os::Duration kAbandonedAfter = 10s;
 format::Chunk describe(const format::Object& key, size_t index, uint64_t world_bytes) {
   const size_t start = index * format::kChunkBytes;
   Bytes bytes(std::min(format::kChunkBytes, world_bytes - start), '\0');
-  format::decompress_into(key.content(), bytes);
+  format::restore_key(key.content(), bytes);
   format::Chunk chunk;
   for (size_t at = 0; at + capture::kPageBytes <= bytes.size(); at += capture::kPageBytes)
     chunk.hash += capture::hash_page(&bytes[at], (start + at) / capture::kPageBytes);

@@ -39,6 +39,17 @@ struct AnyProcessor {
     mask = static_cast<char>(words);
     return true;
   }
+
+  static void apply_line(const char*& in, char* line) {
+    for (auto words = static_cast<uint8_t>(*in++); words != 0; words &= words - 1, in += 8) {
+      char* const at = line + sizeof(uint64_t) * std::countr_zero(words);
+      uint64_t word = 0, difference = 0;
+      std::memcpy(&word, at, sizeof word);
+      std::memcpy(&difference, in, sizeof word);
+      word ^= difference;
+      std::memcpy(at, &word, sizeof word);
+    }
+  }
 };
 
 struct Avx512 {
@@ -52,6 +63,13 @@ struct Avx512 {
     _mm512_storeu_si512(out + 1, _mm512_maskz_compress_epi64(words, difference));
     out += static_cast<int>(words != 0) + 8 * __builtin_popcount(words);
     return words != 0;
+  }
+
+  [[gnu::target("avx512f,popcnt")]] static void apply_line(const char*& in, char* line) {
+    const auto words = static_cast<__mmask8>(*in);
+    _mm512_storeu_si512(line,
+                        _mm512_loadu_si512(line) ^ _mm512_maskz_expandloadu_epi64(words, in + 1));
+    in += 1 + 8 * __builtin_popcount(words);
   }
 };
 
@@ -87,6 +105,24 @@ char* update_from_live_page(size_t page, Quarters quarters, const char* live, ch
   return update_from_live_page<Avx512>(page, quarters, live, copy, out);
 }
 
+template <typename Processor>
+void apply_to_block(BytesView lines, PageSet pages, std::span<char> block) {
+  for (PageHead head{}; !lines.empty(); lines.remove_prefix(head.bytes)) {
+    std::memcpy(&head, lines.data(), sizeof head);
+    if ((pages >> head.page & 1) == 0) continue;
+    const char* in = lines.data() + sizeof head;
+    for (uint64_t left = head.lines; left != 0; left &= left - 1)
+      Processor::apply_line(in,
+                            &block[head.page * kPageBytes + std::countr_zero(left) * kLineBytes]);
+  }
+}
+
+[[gnu::target("avx512f,popcnt"), gnu::flatten]] void apply_with_avx512(BytesView lines,
+                                                                       PageSet pages,
+                                                                       std::span<char> block) {
+  apply_to_block<Avx512>(lines, pages, block);
+}
+
 }  // namespace
 
 std::vector<UpdatePage*> ways_to_update_a_page() {
@@ -99,23 +135,14 @@ char* update_page(size_t page, Quarters quarters, const char* live, char* copy, 
   return fastest(page, quarters, live, copy, out);
 }
 
+std::vector<ApplyLines*> ways_to_apply_lines() {
+  if (!__builtin_cpu_supports("avx512f")) return {apply_to_block<AnyProcessor>};
+  return {apply_with_avx512, apply_to_block<AnyProcessor>};
+}
+
 void apply_changed_lines(BytesView lines, PageSet pages, std::span<char> block) {
-  for (PageHead head{}; !lines.empty(); lines.remove_prefix(head.bytes)) {
-    std::memcpy(&head, lines.data(), sizeof head);
-    if ((pages >> head.page & 1) == 0) continue;
-    const char* in = lines.data() + sizeof head;
-    for (uint64_t left = head.lines; left != 0; left &= left - 1) {
-      char* const line = &block[head.page * kPageBytes + std::countr_zero(left) * kLineBytes];
-      for (auto words = static_cast<uint8_t>(*in++); words != 0; words &= words - 1, in += 8) {
-        char* const at = line + sizeof(uint64_t) * std::countr_zero(words);
-        uint64_t word = 0, difference = 0;
-        std::memcpy(&word, at, sizeof word);
-        std::memcpy(&difference, in, sizeof word);
-        word ^= difference;
-        std::memcpy(at, &word, sizeof word);
-      }
-    }
-  }
+  static ApplyLines* const fastest = ways_to_apply_lines().front();
+  fastest(lines, pages, block);
 }
 
 }  // namespace tickrec::capture

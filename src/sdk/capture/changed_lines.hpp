@@ -23,6 +23,8 @@ UpdatePage update_page;
 std::vector<UpdatePage*> ways_to_update_a_page();
 
 // XORs the changes of `pages` into their block.
-void apply_changed_lines(BytesView lines, PageSet pages, std::span<char> block);
+using ApplyLines = void(BytesView lines, PageSet pages, std::span<char> block);
+ApplyLines apply_changed_lines;
+std::vector<ApplyLines*> ways_to_apply_lines();
 
 }  // namespace tickrec::capture

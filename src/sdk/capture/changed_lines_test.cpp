@@ -24,8 +24,11 @@ TEST(ChangedLines, UpdateTheNamedQuartersOfACopyAndTakeItBackAgain) {
         for (size_t at = 0; at < kPageBytes; ++at)
           ASSERT_EQ(copy[at], (quarters >> at / kQuarterBytes & 1) != 0 ? live[at] : first[at]);
         ASSERT_EQ(end == lines.data(), copy == first);
-        apply_changed_lines({lines.data(), end}, 1, copy);
-        ASSERT_TRUE(copy == first);
+        for (ApplyLines* const apply : ways_to_apply_lines()) {
+          Page taken_back = copy;
+          apply({lines.data(), end}, 1, taken_back);
+          ASSERT_TRUE(taken_back == first);
+        }
       }
     }
   }

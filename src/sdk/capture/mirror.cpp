@@ -276,6 +276,17 @@ std::optional<PageSet> Mirror::read_changes(Step from, Step to, size_t block,
   return pages;
 }
 
+size_t Mirror::largest_change(Step from, Step to, size_t block) const {
+  size_t bytes = 0;
+  for (const Checkpoint& checkpoint : checkpoints_) {
+    if (checkpoint.step < from || checkpoint.step >= to) continue;
+    const auto undo = std::ranges::lower_bound(checkpoint.undo, block, {}, &Undo::block);
+    if (undo != checkpoint.undo.end() && undo->block == block)
+      bytes = std::max(bytes, undo->lines.size());
+  }
+  return bytes;
+}
+
 bool Mirror::read_block(Step step, size_t block, std::span<char> out) const {
   const std::vector<const Undo*> undos = undos_since(step, block);
   const PageSet pages = pages_kept_since(undos, block);

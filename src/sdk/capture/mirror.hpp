@@ -48,6 +48,9 @@ class Mirror {
   // Writes the XOR of two checkpoints' versions of a block into `out`, but only the pages that it
   // returns. The others are the same in both. Nothing if it lacks some of those changes.
   std::optional<PageSet> read_changes(Step from, Step to, size_t block, std::span<char> out) const;
+  // The most that has changed in a block from one checkpoint to the next, in bytes, of what it
+  // still knows between two steps.
+  size_t largest_change(Step from, Step to, size_t block) const;
 
   // The checkpoint of `step` is stored. Once none is older, the pages that have not changed since
   // are let go, and readers must start from this base or a later one.

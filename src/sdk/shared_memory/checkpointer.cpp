@@ -101,6 +101,7 @@ Checkpointer::Packing Checkpointer::pack(format::Piece::Kind kind, Step step,
   Earlier basis;
   if (earlier) {
     basis.step = Step(earlier->steps().first());
+    basis.is_a_shortcut = earlier->kind() == format::Piece::SHORTCUT;
     basis.chunks = format::decode_manifest(store.find(ObjectId(earlier->objects(0)))()).chunks;
   }
 
@@ -234,16 +235,23 @@ void Checkpointer::encode_chunk(format::Piece::Kind kind, Step step, size_t inde
                                 const Earlier& earlier, std::span<char> bytes,
                                 format::CheckpointWriter& writer) {
   const uint64_t hash = mirror_.block_hashes(step)[index];
-  const bool has_key = earlier.readers.contains(index);
+  const bool is_whole = mirror_.has_whole_block(step, index);
+  // A sweep rewrites it all at once. Its changes would be as large as its key, and as random.
+  const auto is_rewritten = [&] {
+    const format::Chunk& chunk = earlier.chunks[index];
+    const size_t changed = mirror_.largest_change(earlier.step, step, index);
+    return is_whole && changed >= chunk.key->size && 4 * chunk.key->size >= bytes.size();
+  };
+  const bool has_key = earlier.readers.contains(index) && !is_rewritten();
   std::optional<format::Delta> delta;
   if (has_key && earlier.chunks[index].deltas.size() < format::kMostDeltas) {
     if (const auto pages = mirror_.read_changes(earlier.step, step, index, bytes)) {
       delta = {earlier.chunks[index], format::encode_lines(bytes, *pages)};
+      if (earlier.is_a_shortcut && writer.add_link(hash, *delta)) return;
       if (writer.add_if_small(hash, *delta)) return;
     }
   }
 
-  const bool is_whole = mirror_.has_whole_block(step, index);
   thread_local format::EarlierChunk before;
   if (has_key && !(delta && is_whole)) {
     std::vector<Bytes> contents;
@@ -261,7 +269,8 @@ void Checkpointer::encode_chunk(format::Piece::Kind kind, Step step, size_t inde
   }
   if (has_key && !delta) delta = before.take_delta(bytes, kind);
   const bool took_delta = writer.add(bytes, hash, std::move(delta), kind);
-  if (has_key && !took_delta && mirror_.keeps_whole_block(step, index, earlier.step)) {
+  if (earlier.readers.contains(index) && !took_delta &&
+      mirror_.keeps_whole_block(step, index, earlier.step)) {
     const std::lock_guard lock(mutex_);
     outgrown_[index] = {earlier.step, step};
   }

@@ -47,6 +47,7 @@ class Checkpointer {
   // What a new checkpoint may build on.
   struct Earlier {
     Step step;
+    bool is_a_shortcut = false;  // So the new one is a split point.
     std::vector<format::Chunk> chunks;
     // For the objects of each chunk that has changed, and may be needed.
     std::map<size_t, std::vector<RoomFeed::ObjectStore::Read>> readers;

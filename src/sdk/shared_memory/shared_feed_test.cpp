@@ -77,10 +77,13 @@ class SharedFeedTest : public testing::Test {
     capture_->end_step();
     settle();
   }
-  void step_that_rewrites_the_world() {
+  // Or only one page in every `period`.
+  void step_that_rewrites_the_world(size_t period = 1, size_t page = 0) {
     begin_step();
     game::cards::mark_unseen();
-    for (char& byte : world_.bytes()) byte = static_cast<char>(writer_.below(256));
+    for (size_t at = 0; char& byte : world_.bytes()) {
+      if (at++ / capture::kPageBytes % period == page) byte = static_cast<char>(writer_.below(256));
+    }
     log_.finish({});
     capture_->end_step();
     settle();
@@ -370,7 +373,8 @@ TEST_F(SharedFeedTest, AShortcutReadsNoChunkOfItsBaseThatAnEarlierOneHadOutgrown
 TEST_F(SharedFeedTest, PackingHoldsOnlyAFewObjectsAtATime) {
   step_that_rewrites_the_world();
   const format::Piece base = pack(format::Piece::BASE, step_, std::nullopt);
-  step_that_rewrites_the_world();
+  // By halves, so that the base is read.
+  for (const size_t page : {0, 1}) step_that_rewrites_the_world(2, page);
   const size_t chunks = format::chunk_count(world_.bytes().size());
   ASSERT_GT(chunks, 1U);
 
