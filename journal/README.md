@@ -147,6 +147,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [One copy of the live world](one-live-world.md)
 - [Making step 0 again](remaking-step-0.md)
 - [Points at which a window can be split](split-points.md)
+- [A heavy room sends each byte once, and stripes its points](heavy-presses.md)
 - [A re-run from 80 ms away](distant-engineers.md)
 - [Beating the game's own time](segments.md)
 - [Handing a world to a patched build](hand-over.md)

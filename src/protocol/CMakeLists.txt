@@ -1,2 +1,2 @@
-tickrec_library(protocol FOLDERS lookup remaking
+tickrec_library(protocol FOLDERS bulk lookup remaking
   LINKS tickrec_format tickrec_os TEST_LINKS tickrec_sim)

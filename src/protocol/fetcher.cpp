@@ -49,6 +49,8 @@ std::vector<Wanted> want_each(const std::vector<ObjectId>& ids) {
   return wanted;
 }
 
+bool is_bound(const Wanted& object) { return object.where != Wanted::Where::kAnywhere; }
+
 // The state of one Fetcher::fetch.
 class Transfer {
  public:
@@ -64,6 +66,10 @@ class Transfer {
         round_trip_(round_trip_to(host, addresses)),
         calls_(host.loop) {
     for (const os::Address& address : addresses) holders_.push_back({address});
+    for (const Wanted& object : wanted) {
+      if (is_bound(object) && std::ranges::count(holders_, object.holder, &Holder::address) == 0)
+        holders_.push_back({.address = object.holder, .has_only_its_own = true});
+    }
     // So that many re-runs of one mark do not all start with the same holder.
     std::shuffle(holders_.begin(), holders_.end(), host.random);
     std::set<ObjectId> seen;
@@ -108,6 +114,7 @@ class Transfer {
  private:
   struct Holder {
     os::Address address;
+    bool has_only_its_own = false;
     unsigned requests = 0;
     unsigned requests_ever = 0;
     unsigned failures = 0;  // In a row.
@@ -131,16 +138,22 @@ class Transfer {
   bool patient() const { return patient_until_ != os::kNever; }
 
   bool may_have(size_t holder, const Item& item) const {
+    if (is_bound(item.wanted) ? holders_[holder].address != item.wanted.holder
+                              : holders_[holder].has_only_its_own)
+      return false;
+    const bool may_come = patient() && item.wanted.where != Wanted::Where::kOnlyThere;
     return holders_[holder].failures < kFailuresPerHolder &&
-           (patient() || !item.lacked_at.contains(holder));
+           (may_come || !item.lacked_at.contains(holder));
   }
 
   bool worth_waiting() const {
     const bool patience_is_over = host_.loop.now() >= patient_until_;
     const bool has_stalled = !patient() && host_.loop.now() >= last_object_ + kTimeForOptional;
     return std::ranges::any_of(remaining_, [&](const auto& entry) {
-      const bool may_give_up = patience_is_over || (has_stalled && entry.second.wanted.is_optional);
+      const Wanted& object = entry.second.wanted;
+      const bool may_give_up = patience_is_over || (has_stalled && object.is_optional);
       if (may_give_up && !entry.second.lacked_at.empty()) return false;
+      if (is_bound(object) && (patience_is_over || has_stalled)) return false;
       for (size_t holder = 0; holder < holders_.size(); ++holder) {
         if (may_have(holder, entry.second)) return true;
       }
@@ -238,7 +251,7 @@ class Transfer {
       if (!reply) continue;
       format::Object object(i < reply->objects_size() ? std::move(*reply->mutable_objects(i)) : "");
       if (object.id() == item.wanted.id) {
-        const bool came_late = !item.lacked_at.empty();
+        const bool came_late = !item.lacked_at.empty() || is_bound(item.wanted);
         remaining_.erase(found);
         last_object_ = host_.loop.now();
         if (came_late) patient_until_ = std::max(patient_until_, last_object_ + renewal_);

@@ -11,9 +11,17 @@ namespace tickrec::protocol {
 
 // An object to fetch. `bytes` is an estimate, by which requests are sized.
 struct Wanted {
+  enum class Where : uint8_t {
+    kAnywhere,
+    // `holder` need not be one of the fetcher's, and no other is asked. It is not waited out.
+    kOnlyThere,
+    kOnItsWayThere,  // The same, but with patience it is asked again.
+  };
+
   ObjectId id;
   uint64_t bytes = 256 << 10;
-  os::Address holder;        // If only one is likely to have it, which is then asked first.
+  os::Address holder;  // If only one is likely to have it, which is then asked first.
+  Where where = Where::kAnywhere;
   bool is_optional = false;  // Once a holder lacks it, a silent one is not waited out for it.
 };
 // Appends the piece's objects.

@@ -176,6 +176,46 @@ TEST_F(FetcherTest, FollowsObjectsThatAreArrivingCloselyAndWithFewRequests) {
   for (const Holder& holder : holders_) EXPECT_LT(holder.requests, 700);
 }
 
+class FetchingStripes : public FetcherTest {
+ protected:
+  // Every other object is only on a fourth recorder.
+  Holder& stripe(Wanted::Where where) {
+    Holder& fourth = holders_.emplace_back(universe_, "d");
+    for (size_t place = 0; place < kObjects; place += 2) {
+      wanted_[place].holder = "d:1";
+      wanted_[place].where = where;
+      fourth.objects[wanted_[place].id] = holders_.front().objects.at(wanted_[place].id);
+    }
+    return fourth;
+  }
+};
+
+TEST_F(FetchingStripes, AStripeIsAskedForItsOwnAndNobodyElseIs) {
+  const Holder& fourth = stripe(Wanted::Where::kOnlyThere);
+  EXPECT_THAT(fetch(), IsEmpty());
+  EXPECT_EQ(fourth.served, kObjects / 2);
+  EXPECT_EQ(holders_[0].served + holders_[1].served + holders_[2].served, kObjects / 2);
+}
+
+TEST_F(FetchingStripes, WhatOneLacksIsWaitedForOnlyIfItIsOnItsWay) {
+  Holder& fourth = stripe(Wanted::Where::kOnlyThere);
+  const auto late = fourth.objects.extract(wanted_.front().id);
+  EXPECT_THAT(fetch(3s), ElementsAre(late.key()));
+  EXPECT_LT(took_, 1s);
+
+  taken_.clear();
+  wanted_.front().where = Wanted::Where::kOnItsWayThere;
+  const os::Timer arrival =
+      universe_.scheduler.after(2s, [&] { fourth.objects[late.key()] = late.mapped(); });
+  EXPECT_THAT(fetch(3s), IsEmpty());
+}
+
+TEST_F(FetchingStripes, AFrozenOneIsNotWaitedOut) {
+  stripe(Wanted::Where::kOnlyThere).delay = 1h;
+  EXPECT_EQ(fetch().size(), kObjects / 2);
+  EXPECT_LT(took_, 2s);
+}
+
 TEST_F(FetcherTest, ItGivesUpWhenEveryHolderIsSilent) {
   for (const char* name : {"a", "b", "c"}) universe_.wires.isolate(name);
   EXPECT_EQ(fetch().size(), kObjects);

@@ -21,8 +21,12 @@ using ObjectSource = std::function<os::Task<std::vector<Bytes>>(std::vector<Obje
 // Is told what part of the bytes that a recorder lacked has reached it, from 0 to 1.
 using OnProgress = std::function<void(double part)>;
 
+struct Traffic;
+
 // Takes pieces or a hold to one recorder, and then the objects that the recorder says it lacks.
-// Deliveries that run side by side never send one object to one recorder twice.
+// Deliveries that run side by side never send one object to one recorder twice. Nor do they send
+// a large shortcut's objects twice at all, or any large upload's twice to one far site: those
+// recorders are asked to copy among themselves (rule 44), and are sent only what that leaves.
 class ObjectSender {
  public:
   // A room's `session_key` goes with every request.
@@ -59,19 +63,17 @@ class ObjectSender {
   uint64_t progress() const { return progress_; }
 
  private:
-  struct Traffic;
-  class Claim;
   class Making;
+  template <typename Request>
+  class Delivery;
   std::shared_ptr<Traffic> traffic_to(const os::Address& recorder);
-  bool has_gone_anywhere(const ObjectId& id) const;
-  void put_in_order(google::protobuf::RepeatedPtrField<Bytes>& missing, Urgency urgency) const;
   template <typename Request>
   os::Task<typename Request::Reply> converse(os::Address to, Request request, Urgency urgency,
                                              OnProgress on_progress);
   template <typename Request>
   os::Task<KeysToMake> keys_to_make(const Request& request, const typename Request::Reply& reply);
   template <typename Request>
-  os::Task<typename Request::Reply> send(os::Address to, Request& request);
+  os::Task<typename Request::Reply> send(os::Address to, Request& request, unsigned lane = 0);
 
   os::Host& host_;
   ObjectSource source_;

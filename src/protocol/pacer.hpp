@@ -1,6 +1,9 @@
 #pragma once
 
+#include <array>
 #include <list>
+#include <map>
+#include <optional>
 #include <set>
 
 #include "base/limits.hpp"
@@ -11,20 +14,32 @@ namespace tickrec::protocol {
 
 // What an upload is for. On a narrow link, the later ones get what the earlier ones leave.
 enum class Urgency : uint8_t {
-  kAwaited,   // Someone is waiting for it, so it never waits for a turn.
-  kHistory,   // The log and its bases.
-  kShortcut,  // A re-run may be about to look for it.
-  kExtra,     // Frames, and the rest of what a mark keeps.
-  kSpare,     // Screenshots that no mark has asked for.
+  kAwaited,      // Someone is waiting for it, so it never waits for a turn.
+  kHistory,      // The log and its bases.
+  kShortcut,     // A re-run may be about to look for it.
+  kSplitPoints,  // They are of no use without that.
+  kExtra,        // Frames, and the rest of what a mark keeps.
+  kSpare,        // Screenshots that no mark has asked for.
 };
 
 // Makes one process's uploads take turns, each of about 50 ms, the most urgent first. Without it
 // they fill the queue of a narrow link, and a mark's few kilobytes wait there for seconds.
+//
+// A far peer has a window instead: as many bytes as its path carries in a round trip and one turn.
+// They go in several messages at once, each on a connection of its own.
 class Pacer {
+ public:
+  // A helper's turn is a further one of its upload, so it waits for room in the window.
+  enum class Role : uint8_t { kOwn, kHelper };
+  static constexpr unsigned kMostLanes = 8;
+
+ private:
   struct Place {
     Urgency urgency;
     os::Address to;
+    Role role;
     os::Time started = os::kNever;
+    unsigned lane = 0;
   };
 
  public:
@@ -33,11 +48,12 @@ class Pacer {
   // A place in the queue, and then the turn itself, until it is destroyed.
   class Turn {
    public:
-    Turn(Pacer& pacer, Urgency urgency, os::Address to);
+    Turn(Pacer& pacer, Urgency urgency, os::Address to, Role role = Role::kOwn);
     Turn(const Turn&) = delete;
     ~Turn();
 
     os::Task<> wait();
+    unsigned lane() const { return place_->lane; }  // For os::bulk_lane().
 
    private:
     Pacer& pacer_;
@@ -57,8 +73,18 @@ class Pacer {
 
   // How much to send in one turn.
   size_t turn_bytes(Urgency urgency = Urgency::kHistory) const;
+  size_t message_bytes(const os::Address& to, Urgency urgency) const;
+  bool is_far(const os::Address& to) const;
+
+  struct Company {
+    unsigned lane;
+    uint64_t bytes;  // By how much delivered_to() grew meanwhile.
+  };
   // Takes note of how long a call took that carried `bytes` of objects, or none.
-  void measure(const os::Address& to, size_t bytes, os::Duration took);
+  void measure(const os::Address& to, size_t bytes, os::Duration took, Company company = {});
+  uint64_t delivered_to(const os::Address& to) const;
+  // As in os::Network. Only this can make a peer far.
+  void note_round_trip(const os::Address& to, os::Duration round_trip);
   // The link may have narrowed since it was measured, so the next turn is a short one.
   void probe();
   // Whether sending this much would take long, for want of bandwidth.
@@ -67,16 +93,32 @@ class Pacer {
   bool link_is_narrow() const { return slow_to_.size() > 1; }
 
  private:
+  struct Peer {
+    std::optional<os::Duration> round_trip;  // The least so far.
+    bool is_timed = false;                   // By the system.
+    uint64_t delivered = 0;
+    std::optional<size_t> window;
+    std::array<std::optional<os::Time>, kMostLanes> lane_used;
+  };
+
+  void bound_round_trip(Peer& peer, os::Duration most);
   void rest_after(size_t bytes, os::Duration took);
-  os::Time link_free_at(Urgency urgency) const;
-  const Place* next_in_line() const;
+  void fit_window(const os::Address& to, size_t bytes, os::Duration took, unsigned lane);
+  size_t window_to(const os::Address& to) const;
+  unsigned lanes_to(const os::Address& to) const;
+  bool has_own_path(const os::Address& to) const;
+  bool has_free_lane(const os::Address& to) const;
+  unsigned emptiest_lane(const os::Address& to) const;
+  os::Time link_free_at(const Place& place) const;
+  bool is_next_in_line(const Place& place) const;
 
   os::Loop& loop_;
   std::list<Place> places_;  // In order of arrival.
   size_t turn_bytes_ = 256 * limits::kKiB;
   size_t fitting_bytes_ = SIZE_MAX;  // What a turn would have carried, at the last one's speed.
   bool has_been_wide_ = false;
-  os::Duration round_trip_ = os::Duration::max();
+  std::map<os::Address, Peer> peers_;
+  bool has_near_peer_ = false;
   std::set<os::Address> slow_to_;  // Since the last fast upload.
   uint64_t least_bytes_per_s_ = 0;
   os::Time rests_until_ = os::Time::min();

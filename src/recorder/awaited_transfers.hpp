@@ -33,6 +33,12 @@ class AwaitedTransfers {
   os::Task<> note_until_cancelled() {
     for (;; co_await os::sleep(loop_, kShortestGap / 2)) note();
   }
+  // For work that can wait until the transfers here have ended, but not for long.
+  os::Task<> wait_for_lull() {
+    const os::Time latest = loop_.now() + kLongestWaitForLull;
+    while (loop_.now() < std::min(ends_, latest))
+      co_await os::sleep_until(loop_, std::min(ends_, latest));
+  }
   // For an upload that nobody asked for. Zero if it may go on.
   os::Duration pause() {
     if (loop_.now() < ends_) return ends_ - loop_.now();
@@ -45,6 +51,7 @@ class AwaitedTransfers {
   static constexpr os::Duration kShortestGap = std::chrono::milliseconds(200);
   static constexpr os::Duration kLongestGap = std::chrono::milliseconds(600);
   static constexpr os::Duration kGapPerObject = std::chrono::milliseconds(30);
+  static constexpr os::Duration kLongestWaitForLull = std::chrono::seconds(2);
 
   os::Task<> hold_lock_meanwhile() {
     for (;; lock_.release()) {

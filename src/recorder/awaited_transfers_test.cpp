@@ -95,7 +95,7 @@ TEST_F(AwaitedTransfer, DoesNotHoldUpARoomThatHasItsFirstBase) {
   EXPECT_LT(time_to_send_a_first_base(), 500ms);
 }
 
-TEST_F(AwaitedTransfer, OfAShortcutReachesSomeHolderWholeBeforeAnyObjectGoesTwice) {
+TEST_F(AwaitedTransfer, OfAShortcutLeavesItsSenderOnceAndInOrder) {
   constexpr int kObjects = 24;
   Room room = new_room();
   Keep shortcut = keep_of(room, {piece(Piece::SHORTCUT, 5, 5, 3 * kMB, kObjects)});
@@ -111,7 +111,7 @@ TEST_F(AwaitedTransfer, OfAShortcutReachesSomeHolderWholeBeforeAnyObjectGoesTwic
   while (auto held = client.run(holds.next()))
     EXPECT_EQ(held->outcome->answer(), Keep::Reply::HELD);
 
-  ASSERT_EQ(sent.size(), 3 * kObjects);
+  ASSERT_EQ(sent.size(), kObjects);
   for (int i = 0; i < kObjects; ++i)
     EXPECT_EQ(sent[i].view(), shortcut.hold().pieces(0).objects(i));
 }

@@ -26,6 +26,7 @@
 #include "recorder/store/listing.hpp"
 #include "recorder/store/requests.hpp"
 #include "recorder/store/scrubber.hpp"
+#include "recorder/stripe_desk.hpp"
 #include "recorder/workers/worker_desk.hpp"
 
 namespace tickrec::recorder {
@@ -260,6 +261,8 @@ class Recorder::Service {
         });
     route(kAnyone, &Service::store);
     route(kAnyone, &Service::keep);
+    route(kAnyone, &Service::borrow);
+    route(kAnyone, &Service::offer_stripe);
     route(kAnyone, &Service::remake);
     route(kAnyone, &Service::append);
     route(kAnyone, &Service::fetch);
@@ -389,6 +392,7 @@ class Recorder::Service {
 
   Answer<protocol::Keep> keep(Caller caller, protocol::Keep request) {
     check(caller, request);
+    require_known_stripes(request.hold(), directory_->roster());
     require_unfenced();
     if (!member_->is_in_touch()) co_await member_->require_in_touch();
     if (member_->admission().is_needed()) co_await member_->admission().settle();
@@ -416,6 +420,22 @@ class Recorder::Service {
       start_fetcher_->follow(session, hold);
     if (borrow) borrower_->borrow(session, to_ids<ObjectId>(reply.missing()));
     co_return reply;
+  }
+
+  Answer<protocol::Borrow> borrow(Caller caller, protocol::Borrow request) {
+    const SessionId session(request.session());
+    caller.require_writer_of(session, protocol::kReaders);
+    require_session_key(caller, session, request.session_key());
+    receive(request);
+    if (request.can_wait()) co_await awaited_.wait_for_lull();
+    co_await borrower_->take_loans(std::move(request));
+    co_return protocol::Borrow::Reply();
+  }
+
+  Answer<protocol::OfferStripe> offer_stripe(Caller, protocol::OfferStripe) {
+    require_working_disk();
+    require_open();
+    co_return answer_offer(*store_, *directory_);
   }
 
   Answer<protocol::Remake> remake(Caller caller, protocol::Remake request) {

@@ -189,13 +189,6 @@ os::Task<> CheckpointPicker::pack_base(Step step, std::optional<format::Piece> e
   if (made) poll();
 }
 
-os::Task<std::optional<format::Piece>> CheckpointPicker::pack_after(format::Piece earlier,
-                                                                    Step step) {
-  auto made = co_await pack(format::Piece::SHORTCUT, step, std::move(earlier), false);
-  if (!made) co_return std::nullopt;
-  co_return std::move(made->piece);
-}
-
 os::Task<std::optional<CheckpointPicker::Made>> CheckpointPicker::pack(
     Kind kind, Step step, std::optional<format::Piece> earlier, bool essential) {
   // The new piece will name objects of the earlier one, so those must stay until it is added.

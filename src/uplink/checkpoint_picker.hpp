@@ -40,9 +40,6 @@ class CheckpointPicker {
   std::optional<format::Piece> waypoint_for(Step step, const format::Piece& base) const;
   // What the last checkpoint that came at least 10 s after its base added to that.
   std::optional<uint64_t> usual_new_bytes() const { return usual_new_bytes_; }
-  // A shortcut for `step`, as its changes since a resident checkpoint. Nothing if it has left
-  // memory.
-  os::Task<std::optional<format::Piece>> pack_after(format::Piece earlier, Step step);
 
  private:
   struct Made {

@@ -55,6 +55,8 @@ class TestRig {
     recorder::RecorderOptions own = recorder_options;
     own.listen = address;
     own.machine = machine_of(address);
+    if (const auto& sites = universe.wires.sites; !sites.empty())
+      own.zone = sites.contains(own.machine) ? sites.at(own.machine) : "home";
     process.start<recorder::Recorder>(process.host(), own, process.gatekeeper());
   }
 

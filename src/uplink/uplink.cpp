@@ -229,7 +229,8 @@ class Uplink::Parts {
     std::vector<Bytes> contents;
     std::vector<protocol::Wanted> elsewhere;
     for (const ObjectId& id : ids) {
-      contents.push_back(history_.read(id).value_or(""));
+      const format::Object* const of_a_point = marks_.splits.find(id);
+      contents.push_back(of_a_point ? of_a_point->content() : history_.read(id).value_or(""));
       if (contents.back().empty()) elsewhere.push_back({id});
     }
     if (elsewhere.empty()) co_return contents;

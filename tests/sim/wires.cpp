@@ -127,6 +127,10 @@ class Network : public os::Network {
     co_return std::move(**call->outcome);
   }
 
+  os::Duration round_trip(const os::Address& to) const override {
+    return wires_.round_trip(machine_, os::split_address(to).host);
+  }
+
   std::unique_ptr<os::Listener> listen(const os::Address& address, os::Service& service) override {
     const os::Address bound = os::join_address({machine_, os::split_address(address).port});
     return std::make_unique<Listener>(wires_, loop_, bound, service, spend_);
@@ -182,7 +186,8 @@ void Wires::send(Request request, Respond respond) {
   }
   const std::string to = os::split_address(shared->to).host;
   for (int copies = scheduler_.random.chance(repeats) ? 2 : 1; copies > 0; --copies) {
-    carry(shared->from, to, [this, shared, respond] { deliver(shared, respond); });
+    carry(shared->from, to, shared->payload.size(),
+          [this, shared, respond] { deliver(shared, respond); });
   }
 }
 
@@ -195,7 +200,7 @@ void Wires::deliver(const std::shared_ptr<const Request>& request, const Respond
       respond(std::move(outcome));
     };
     if (!packets_) {
-      carry(os::split_address(request->to).host, request->from, std::move(arrive));
+      carry(os::split_address(request->to).host, request->from, bytes, std::move(arrive));
     } else if (const auto path = request->connection->path.lock()) {
       packets_->send_reply(path, kind_of(*request), bytes, std::move(arrive));
     }
@@ -207,13 +212,30 @@ void Wires::deliver(const std::shared_ptr<const Request>& request, const Respond
   receiver->second(*request, send_back);
 }
 
-void Wires::carry(const std::string& from, const std::string& to, std::function<void()> arrive) {
+std::string Wires::site_of(const std::string& machine) const {
+  const auto found = sites.find(machine);
+  return found == sites.end() ? "" : found->second;
+}
+
+os::Duration Wires::round_trip(const std::string& from, const std::string& to) const {
+  if (sites.empty()) return {};
+  return site_of(from) == site_of(to) ? usual_delay : 2 * far_link.delay;
+}
+
+void Wires::carry(const std::string& from, const std::string& to, size_t bytes,
+                  std::function<void()> arrive) {
   SeededRandom& random = scheduler_.random;
   if (is_cut(from, to) || random.chance(loss)) return;
   os::Duration delay = random.up_to(random.chance(lateness) ? longest_delay : usual_delay);
   if (const auto stall = stalled_until.find(from); stall != stalled_until.end() && from != to)
     delay += std::max(stall->second - now(), os::Duration());
   if (delay > usual_delay) last_arrivals[from] = std::max(last_arrivals[from], now() + delay);
+  if (site_of(from) != site_of(to)) {
+    os::Time& free_at = far_link_free_at_[{site_of(from), site_of(to)}];
+    free_at = std::max(free_at, now()) + far_link.time_per_byte * static_cast<int64_t>(bytes);
+    delay += free_at - now() + far_link.delay;
+    bytes_between_sites += bytes;
+  }
   const uint64_t number = carried_++;
   in_flight_[number] = scheduler_.after(delay, [this, number, arrive = std::move(arrive)] {
     in_flight_.erase(number);

@@ -25,6 +25,11 @@ class Wires {
     os::Duration byte;  // Of a request that is answered.
   };
 
+  // Between two sites. Each way, messages stand in one queue.
+  struct FarLink {
+    os::Duration delay = std::chrono::milliseconds(40);  // One way.
+    os::Duration time_per_byte = std::chrono::nanoseconds(8);
+  };
   // A call, as its sender and its receiver see it.
   struct Request {
     std::string from;  // A machine.
@@ -66,6 +71,12 @@ class Wires {
   os::Duration usual_delay = std::chrono::milliseconds(1);
   os::Duration longest_delay = std::chrono::seconds(5);
 
+  // By machine. The others are all in one site. It does not apply while packets are counted.
+  std::map<std::string, std::string> sites;
+  FarLink far_link;
+  uint64_t bytes_between_sites = 0;
+  // 0 unless there are sites.
+  os::Duration round_trip(const std::string& from, const std::string& to) const;
   // What these machines send arrives only at that time, as over a link that breaks and mends.
   std::map<std::string, os::Time> stalled_until;
   // When the last message that is on its way from each machine will arrive, if that is late.
@@ -80,8 +91,10 @@ class Wires {
   std::map<os::Address, Receiver> receivers;
 
  private:
+  std::string site_of(const std::string& machine) const;
   bool is_cut(const std::string& from, const std::string& to) const;
-  void carry(const std::string& from, const std::string& to, std::function<void()> arrive);
+  void carry(const std::string& from, const std::string& to, size_t bytes,
+             std::function<void()> arrive);
   void deliver(const std::shared_ptr<const Request>& request, const Respond& respond);
 
   Scheduler& scheduler_;
@@ -89,6 +102,7 @@ class Wires {
   std::set<std::string> isolated_;
   std::map<uint64_t, os::Timer> in_flight_;
   uint64_t carried_ = 0;
+  std::map<std::pair<std::string, std::string>, os::Time> far_link_free_at_;
   std::unique_ptr<Packets> packets_;
 };
 

@@ -74,6 +74,10 @@ class FakeRoom::Feed : public shared_memory::RoomFeed {
     }
     return steps;
   }
+  std::optional<uint64_t> changed_bytes(Step /*from*/, Step /*to*/) const override {
+    if (room_.own_objects == 1) return std::nullopt;
+    return room_.own_objects * room_.traits_.checkpoint_bytes;
+  }
   void confirm_base(Step /*step*/) override { room_.base_confirmed = true; }
   void want_checkpoint() override { room_.extra_checkpoints_.insert(room_.step() + 1); }
 
@@ -209,9 +213,13 @@ bool FakeRoom::flawless(StepRange steps) const {
 
 std::vector<Bytes> FakeRoom::parts_at(Step step) const {
   const uint64_t era = step.number() / (3 * remembered_steps());
-  return {bytes_named(fmt::format("{} at {}", start_.session, step), traits_.checkpoint_bytes),
-          bytes_named(fmt::format("{} in {}", start_.session, era), 4'000),
-          bytes_named(start_.map_name, 10'000)};
+  const std::string name = fmt::format("{} at {}", start_.session, step);
+  std::vector<Bytes> parts{bytes_named(name, traits_.checkpoint_bytes),
+                           bytes_named(fmt::format("{} in {}", start_.session, era), 4'000),
+                           bytes_named(start_.map_name, 10'000)};
+  for (size_t number = 1; number < own_objects; ++number)
+    parts.push_back(bytes_named(fmt::format("{}, {}", name, number), traits_.checkpoint_bytes));
+  return parts;
 }
 
 Bytes FakeRoom::world_at(Step step) const {

@@ -71,6 +71,9 @@ class FakeRoom {
   size_t checkpoints_packed = 0;  // Or being packed.
   size_t bases_hurried = 0;
   uint32_t step_cpu_us = 0;
+  // Each checkpoint has so many objects of `checkpoint_bytes`. With several, the room tells what
+  // has changed between two, so that its marks can have split points.
+  size_t own_objects = 1;
   uint32_t uplink_restarts = 0;
   bool is_gone = false;             // Its process, which then hears no answer.
   bool keeps_unread_steps = false;  // And gives them a second at a time.

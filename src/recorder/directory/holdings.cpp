@@ -51,7 +51,8 @@ bool has(const Store& store, BytesView id) {
     return store.history.find(session) != nullptr || !store.holds.of_session(session).empty();
   }
   return std::ranges::any_of(store.holds.of_mark(MarkId(id)), [&](const HoldId& hold) {
-    return !store.holds.find(hold)->reserved();
+    const Copy& copy = *store.holds.find(hold);
+    return !copy.reserved() && !copy.is_a_stripe();
   });
 }
 

@@ -49,6 +49,10 @@ class Roster {
   Members for_afar() const;
   const Ring& ring() const { return ring_; }
   size_t size() const { return ring_.size(); }
+  bool has(const os::Address& address) const {
+    const auto found = ring_.find(distance_to(address));
+    return found != ring_.end() && found->second.recorder().address() == address;
+  }
   const protocol::Member& self() const { return ring_.begin()->second; }
   Key own_key() const { return own_key_; }
   Key distance_to(const os::Address& address) const { return key_of(address) - own_key_; }

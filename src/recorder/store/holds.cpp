@@ -167,6 +167,7 @@ void Holds::set_outside_share(Copy& copy, bool outside) {
 void Holds::put_in_bin(const MarkId& mark, uint64_t version) {
   if (!by_mark_.contains(mark)) return;
   bin_.insert_or_assign(mark, version);
+  newly_binned_.push_back(mark);
   review_bin(mark);
 }
 
@@ -209,7 +210,8 @@ void Holds::end(Copy& copy) {
   }
   coverages_.erase(copy.session);
   unlist(by_mark_, copy.mark, id);
-  unlist(by_session_, copy.session, id);
+  unshared_.erase({copy.arrived, id});
+  if (!copy.is_a_stripe()) unlist(by_session_, copy.session, id);
   reserved_.erase(id);
   damaged_.erase(id);
   if (!by_mark_.contains(copy.mark)) bin_.erase(copy.mark);
@@ -219,7 +221,7 @@ void Holds::end(Copy& copy) {
 }
 
 void Holds::drop(Copy& copy) {
-  if (!copy.reserved()) lately_moved_[copy.mark] = loop_.now();
+  if (!copy.reserved() && !copy.is_unshared()) lately_moved_[copy.mark] = loop_.now();
   if (copy.record.placed()) {
     const Place place = copy.record.place();
     Bytes payload;
@@ -231,12 +233,23 @@ void Holds::drop(Copy& copy) {
   end(copy);
 }
 
+bool Holds::drop_an_unshared() {
+  if (unshared_.empty()) return false;
+  drop(copies_.at(unshared_.begin()->second));
+  return true;
+}
+
 void Holds::drop_useless_splits() {
   std::vector<HoldId> ids(damaged_.begin(), damaged_.end());
   const auto is_unshared = [this](const HoldId& id) { return copies_.at(id).is_unshared(); };
   for (const auto& [mark, when] : lately_moved_) {
     const std::vector<HoldId> left = of_mark(mark);
     if (std::ranges::all_of(left, is_unshared)) ids.insert(ids.end(), left.begin(), left.end());
+  }
+  for (const MarkId& mark : std::exchange(newly_binned_, {})) {
+    for (const HoldId& id : of_mark(mark)) {
+      if (is_binned(mark) && copies_.at(id).is_a_stripe()) ids.push_back(id);
+    }
   }
   for (const HoldId& id : ids) {
     if (Copy* copy = find(id); copy != nullptr && copy->is_unshared()) drop(*copy);
@@ -371,7 +384,8 @@ Copy& Holds::add(const format::Hold& hold, const SharedLists& lists) {
   Copy& copy = copies_.try_emplace(HoldId(hold.id()), hold, lists, objects_).first->second;
   copy.arrived = loop_.now();
   by_mark_[copy.mark].insert(copy.id);
-  by_session_[copy.session].insert(copy.id);
+  if (copy.is_unshared()) unshared_.emplace(copy.arrived, copy.id);
+  if (!copy.is_a_stripe()) by_session_[copy.session].insert(copy.id);
   reserved_.insert(copy.id);
   record_bytes_ += copy.record_footprint();
   review_share(copy);

@@ -65,8 +65,12 @@ struct Copy {
   bool reserved() const { return state == State::kReserved; }
   // As far as is known, without a look at the disk.
   bool counts() const { return state == State::kComplete && !leaving_nonce && !is_unshared(); }
-  // Nobody is told of it, so nobody copies it. It goes if it is damaged, or its mark moves away.
-  bool is_unshared() const { return purpose == format::Hold::SPLITS; }
+  // Nobody is told of it, so nobody copies it. It goes if it is damaged, its mark moves away, or
+  // another hold needs the room.
+  bool is_unshared() const { return purpose == format::Hold::SPLITS || is_a_stripe(); }
+  // It makes this recorder no holder of its mark or its session. It also goes once its mark is
+  // released.
+  bool is_a_stripe() const { return purpose == format::Hold::STRIPE; }
   bool follows_up() const { return purpose >= format::Hold::SHORTCUT; }  // An acknowledgement.
   // Whether it may be counted at this instant (rule 10). `state` follows a little later.
   bool sound() const { return record.synced() && pins.sound(); }
@@ -117,6 +121,8 @@ class Holds {
   void end(Copy& copy);
   // For a spare copy or a reservation. It is erased on disk too, so that no restart brings it back.
   void drop(Copy& copy);
+  // Drops the oldest, if there is any.
+  bool drop_an_unshared();
   void expire();
   // Brings a copy's state into line with its objects.
   void review(Copy& copy);
@@ -184,8 +190,10 @@ class Holds {
   std::map<MarkId, os::Time> lately_moved_;
   std::set<HoldId> reserved_;
   std::set<HoldId> damaged_;
+  std::set<std::pair<os::Time, HoldId>> unshared_;  // By arrival.
   std::map<Erased, Record> erasures_;
-  std::map<MarkId, uint64_t> bin_;  // With each release's version.
+  std::map<MarkId, uint64_t> bin_;    // With each release's version.
+  std::vector<MarkId> newly_binned_;  // Since expire().
   std::deque<std::pair<os::Time, HoldId>> outside_share_until_;
   uint64_t record_bytes_ = 0;
   uint64_t outside_record_bytes_ = 0;

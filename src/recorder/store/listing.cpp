@@ -107,7 +107,8 @@ protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os
   reply.set_binned(store.holds.is_binned(mark));
   for (const HoldId& id : store.holds.of_mark(mark)) {
     const Copy& copy = *store.holds.find(id);
-    if (copy.reserved()) {
+    if (copy.is_a_stripe()) continue;
+    if (copy.reserved() && !(copy.is_unshared() && copy.pins.present())) {
       if (copy.purpose != format::Hold::SHORTCUT) continue;
       format::Hold hold = copy.hold();
       if (!hold.pieces().empty()) *reply.mutable_arriving() = std::move(*hold.mutable_pieces(0));

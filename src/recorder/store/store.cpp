@@ -372,6 +372,7 @@ Store::Progress Store::advance(Attempt& attempt) {
   // Until now, the size of what was missing was an estimate.
   if (std::optional<Progress> obstacle = admit(copy, attempt)) return std::move(*obstacle);
   if (!copy.pins.present()) return Keep::Reply::MISSING;
+  if (copy.is_unshared()) holds.progressed().notify();  // It is listed before it is synced.
 
   if (!copy.record.placed()) volume.write(copy.record, Lane::kHolds);
   if (!copy.sound()) {
@@ -423,6 +424,9 @@ uint64_t Store::most_held_bytes(const Keep& request, const Attempt& attempt) con
 // Rule 13. Copies on their way count, as reservations. One that does not fit is dropped at once.
 std::optional<Store::Progress> Store::admit(Copy& copy, Attempt& attempt) {
   if (copy.within_share || (attempt.repair && !copy.reserved())) return std::nullopt;
+  while (!copy.is_unshared() && holds.held_bytes() > attempt.most_held_bytes &&
+         holds.drop_an_unshared())
+    continue;
   const bool fits = holds.held_bytes() <= attempt.most_held_bytes;
   if (!attempt.repair && !copy.follows_up() && copy.sums.bytes <= attempt.most_held_bytes) {
     // Its maker waits a moment for a gateway to make room.

@@ -4,6 +4,7 @@
 #include <bit>
 #include <set>
 
+#include "format/stripes.hpp"
 #include "os/scope.hpp"
 #include "protocol/edit_keys.hpp"
 #include "protocol/gateway.pb.h"
@@ -334,7 +335,7 @@ os::Duration ClusterRecording::time_to_fetch(const std::vector<protocol::Wanted>
 void ClusterRecording::name_holder_of_splits(std::vector<protocol::Wanted>& wanted) const {
   if (splits() == nullptr || wanted.empty()) return;
   std::set<BytesView> only_there;
-  for (const format::Piece& point : splits()->pieces())
+  for (const format::Piece& point : points())
     only_there.insert(point.objects().begin(), point.objects().end());
   const auto erase_objects_of = [&](const auto& pieces) {
     for (const format::Piece& piece : pieces) {
@@ -345,11 +346,22 @@ void ClusterRecording::name_holder_of_splits(std::vector<protocol::Wanted>& want
     if (&hold != splits()) erase_objects_of(hold.pieces());
     erase_objects_of(hold.hints());
   }
+  using Where = protocol::Wanted::Where;
+  const auto& stripes = splits()->stripes();
   for (protocol::Wanted& object : wanted) {
-    if (only_there.contains(object.id.view())) object.holder = holder_of_splits_;
+    if (!only_there.contains(object.id.view())) continue;
+    if (stripes.empty()) {
+      object.holder = holder_of_splits_;
+    } else {
+      object.holder =
+          stripes[static_cast<int>(format::stripe_of(object.id.view(), stripes.size()))];
+      object.where = settled_ ? Where::kOnlyThere : Where::kOnItsWayThere;
+    }
   }
   // That holder then leaves the rest to the others.
-  std::ranges::stable_partition(wanted, [](const auto& object) { return !object.holder.empty(); });
+  if (stripes.empty())
+    std::ranges::stable_partition(wanted,
+                                  [](const auto& object) { return !object.holder.empty(); });
 }
 
 std::unique_ptr<ClusterRecording> ClusterRecording::of_session(const Cluster& cluster,

@@ -7,6 +7,7 @@
 #include "base/limits.hpp"
 #include "format/log.hpp"
 #include "format/stored_readings.hpp"
+#include "format/stripes.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -49,13 +50,20 @@ size_t furthest_of(const std::vector<StepRecord>& records, const auto& load) {
 
 void Recording::choose_mark(std::vector<format::Hold> holds, std::vector<format::Fact> facts) {
   holds_.clear();
+  points_.clear();
   facts_ = std::move(facts);
   for (format::Hold& hold : holds) add_hold(std::move(hold));
 }
 
 void Recording::add_hold(format::Hold hold) {
   session_ = hold.session();
-  pieces_.insert(pieces_.end(), hold.pieces().begin(), hold.pieces().end());
+  if (hold.purpose() == format::Hold::SPLITS) {
+    if (splits() != nullptr) return;
+    points_ = format::points_of(hold);
+    pieces_.insert(pieces_.end(), points_.begin(), points_.end());
+  } else {
+    pieces_.insert(pieces_.end(), hold.pieces().begin(), hold.pieces().end());
+  }
   pieces_.insert(pieces_.end(), hold.hints().begin(), hold.hints().end());
   holds_.push_back(std::move(hold));
 }
@@ -93,10 +101,9 @@ bool Recording::has_split_points() const {
 }
 
 bool Recording::is_split_point(const format::Piece& checkpoint) const {
-  return splits() != nullptr &&
-         std::ranges::any_of(splits()->pieces(), [&](const format::Piece& point) {
-           return !point.objects().empty() && point.objects(0) == checkpoint.objects(0);
-         });
+  return std::ranges::any_of(points_, [&](const format::Piece& point) {
+    return !point.objects().empty() && point.objects(0) == checkpoint.objects(0);
+  });
 }
 
 std::vector<Step> Recording::late_split_points() const {

@@ -87,7 +87,7 @@ class Recording {
   // Those of `steps` that can be re-run, but that the live room left unhashed.
   StepSet unhashed(StepRange steps);
   // The steps strictly inside `steps` that have a checkpoint, in order, as far as is known without
-  // asking anyone. A new mark's split points count only once all their bytes are held.
+  // asking anyone. A new mark's split points count once they are held, or are being striped.
   std::vector<Step> split_points(StepRange steps) const;
   // Whether its mark has a hold of purpose SPLITS, or expects one.
   bool has_split_points() const;
@@ -147,7 +147,8 @@ class Recording {
   // Looks beyond what the mark's holds name.
   virtual Found look_for(StepRange steps) = 0;
   virtual void look_for_splits(os::Duration /*patience*/) {}
-  const format::Hold* splits() const;  // Null if it is not known.
+  const format::Hold* splits() const;                                   // Null if it is not known.
+  const std::vector<format::Piece>& points() const { return points_; }  // Of that hold.
   void choose_mark(std::vector<format::Hold> holds, std::vector<format::Fact> facts);
   void add_hold(format::Hold hold);
   // The late shortcut, which its holders have begun to receive.
@@ -167,6 +168,7 @@ class Recording {
   std::vector<format::Hold> holds_;
   std::vector<format::Fact> facts_;
   std::vector<format::Piece> pieces_;
+  std::vector<format::Piece> points_;
   std::vector<StepRange> looked_for_;
   std::vector<ObjectId> unfetchable_;
   std::optional<StepRecord> unfinished_;

@@ -150,6 +150,7 @@ std::vector<Hold> holds_to_move(const Recording& recording, Extent extent) {
   recording.window();
   std::vector<Hold> holds = recording.holds();
   std::erase_if(holds, [&](const Hold& hold) {
+    if (!hold.stripes().empty()) return true;  // They would double a file, or more.
     return extent == Extent::kWindow && !is_window(hold) && hold.purpose() != Hold::SHORTCUT;
   });
   for (Hold& hold : holds) {

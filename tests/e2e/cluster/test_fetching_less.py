@@ -1,5 +1,6 @@
 """Step 0 is made again, and windows are split. Neither may ever cost a mark (rules 32 and 33)."""
 import os
+import re
 import signal
 
 import pytest
@@ -105,11 +106,28 @@ def test_a_window_is_played_in_parts_that_follow_it_into_a_file_and_back(make_cl
     wait_until(lambda: rerun(cluster, room, imported)["split_steps"] == splits, "so has its import")
 
 
-def test_a_room_that_rewrites_its_world_sends_no_split_points(make_cluster):
-    cluster = make_cluster(recorders=3, gateways=1)
-    room, mark = press(cluster, "--world-mb", 40, "--step-cpu-ms", 5, "--dirty-pattern", "sweep",
-                       "--dirty-kb-per-step", 300)
-    assert rerun(cluster, room, mark, "--step", 440)["checkpoint_step"] <= 150
+@several_cores
+def test_a_heavy_rooms_points_are_striped_and_its_mark_needs_no_stripe(make_cluster, tmp_path):
+    cluster = make_cluster(recorders=6, gateways=1, workers=2, budget="1GB")
+    room, mark = press(cluster, "--world-mb", 20, "--step-cpu-ms", 5, "--dirty-kb-per-step", 120,
+                       "--dirty-pattern", "scattered")
+    assert re.search(r'"split points sent".* held=true', room.log.read_text())
+    splits = wait_until(lambda: rerun(cluster, room, mark)["split_steps"], "it has split points")
+    last_part = mark, "--from", splits[-1]
+    wait_until(lambda: rerun(cluster, room, *last_part)["checkpoint_step"] == splits[-1],
+               "the last point is used")
+    rerun(cluster, room, mark, "--workers")
+    cluster.tickrec("export", mark, "-o", tmp_path / "mark.tickrec")
+    assert not rerun(cluster, room, tmp_path / "mark.tickrec")["split_steps"]
+
+    holders = room.events("answer")[0]["holders"]
+    frozen, dead, _ = (recorder for recorder in cluster.recorders if recorder.listen not in holders)
+    for recorder, fault in (frozen, signal.SIGSTOP), (dead, signal.SIGKILL):
+        recorder.signal(fault)
+        assert rerun(cluster, room, *last_part)["checkpoint_step"] < splits[0]
+        rerun(cluster, room, mark, "--workers")
+        frozen.signal(signal.SIGCONT)
+    assert not rerun(cluster, room, mark)["split_steps"]
 
 
 @several_cores
