@@ -12,6 +12,7 @@
 #include "base/files.hpp"
 #include "base/process_time.hpp"
 #include "base/text.hpp"
+#include "load/sites.hpp"
 #include "os/scope.hpp"
 
 namespace tickrec::load {
@@ -77,6 +78,7 @@ Process Child::spawn(const Launch& launch) {
     log = Fd(open(launch.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),
              "open " + launch.log.string());
   }
+  const InNetwork in_network(launch.network);
   std::optional<InGroup> in_group;
   if (launch.group) in_group.emplace(*launch.group);
   return Process({.arguments = launch.arguments,

@@ -19,6 +19,7 @@ struct Launch {
   std::map<std::string, std::string> variables;
   std::filesystem::path log;  // Standard error is appended to it. Empty: it joins the output.
   std::optional<gid_t> group;
+  int network = -1;            // As for InNetwork.
   bool in_background = false;  // It gets the processor time that other processes leave.
 
   template <typename Value>

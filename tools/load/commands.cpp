@@ -54,9 +54,14 @@ std::vector<os::HostAndPort> read_hosts(const fs::path& file, uint64_t machines)
   return hosts;
 }
 
-std::vector<os::HostAndPort> hosts_on_one_computer(const std::string& address, uint64_t machines) {
+std::vector<os::HostAndPort> hosts_on_one_computer(const Workload::Cluster& cluster) {
+  const std::string own = enter_private_network();
+  const bool has_sites = cluster.zone_round_trip_ms > 0;
+  if (has_sites && own != Sites::address(0))
+    fail(Cause::kSystem, "zones that are far apart need network namespaces; run it as root");
   std::vector<os::HostAndPort> hosts;
-  while (hosts.size() < machines) {
+  while (hosts.size() < cluster.machines) {
+    const std::string address = has_sites ? Sites::address(hosts.size() % cluster.zones) : own;
     hosts.push_back({address, static_cast<uint16_t>(kFirstPort + kPortsPerMachine * hosts.size())});
   }
   return hosts;
@@ -66,6 +71,10 @@ void check_possible(const Workload& workload, bool separate) {
   for (const Event& event : workload.events) {
     const bool needs_root = event.kind == Kind::kPartition || event.kind == Kind::kSlow ||
                             (event.kind == Kind::kPowerLoss && !separate);
+    if (!separate && workload.cluster.zone_round_trip_ms > 0 &&
+        (event.kind == Kind::kPartition || event.kind == Kind::kSlow))
+      fail(Cause::kInvalid, "on one computer, a {} cannot be made among zones that are far apart",
+           name_of(event.kind));
     if (separate && event.kind == Kind::kPowerLoss && event.follows_the_run())
       fail(Cause::kInvalid,
            "on separate machines, a power_loss needs a target that is known beforehand");
@@ -153,11 +162,14 @@ os::Task<std::vector<Part>> until_interrupted(os::RealHost& real, Driver& driver
 Json drive(const WorkloadChoice& choice, const Workload& workload, RunChoice chosen) {
   RunOptions& options = chosen.options;
   const uint64_t machines = workload.cluster.machines;
-  const Layout layout(workload,
-                      chosen.index ? read_hosts(chosen.hosts, machines)
-                                   : hosts_on_one_computer(enter_private_network(), machines),
-                      chosen.index, choice.gateways);
+  const Layout layout(
+      workload,
+      chosen.index ? read_hosts(chosen.hosts, machines) : hosts_on_one_computer(workload.cluster),
+      chosen.index, choice.gateways);
   if (workload.has(Kind::kPartition) || workload.has(Kind::kSlow)) NetworkFault::prepare(layout);
+  std::optional<Sites> sites;
+  if (!layout.separate() && workload.cluster.zone_round_trip_ms > 0)
+    sites.emplace(workload.cluster.zones, seconds(workload.cluster.zone_round_trip_ms / 1000));
   if (layout.separate()) options.workers = true;
   if (options.logs.empty()) options.logs = options.folder / "logs";
   fs::create_directories(options.logs);
@@ -172,6 +184,7 @@ Json drive(const WorkloadChoice& choice, const Workload& workload, RunChoice cho
       protocol::load_settings({{"config", options.credentials / "server.toml"}}).credentials;
   os::RealHost real(credentials);
   Run run(workload, layout, options, real);
+  if (sites) run.sites = &*sites;
   run.findings.cluster.sample("operations_per_ms", static_cast<double>(options.operations_per_ms));
   run.findings.cluster.sample("prices.fault_ns", run.prices.fault_us * 1000);
   run.findings.cluster.sample("prices.system_call_ns", run.prices.system_call_us * 1000);
@@ -209,7 +222,7 @@ int run_command(const WorkloadChoice& choice, RunChoice run, const ReportChoice&
 
 int plan_command(const WorkloadChoice& choice) {
   const Workload workload = read_workload(choice);
-  const Layout layout(workload, hosts_on_one_computer("", workload.cluster.machines), 0,
+  const Layout layout(workload, std::vector<os::HostAndPort>(workload.cluster.machines), 0,
                       choice.gateways);
   const Json plan{{"machines", layout.machines()},
                   {"recorders", layout.recorders().size()},

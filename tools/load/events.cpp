@@ -110,6 +110,8 @@ Events::Victims Events::draw_victims(size_t index) const {
     std::erase_if(units, [&](uint64_t rank) { return rank >= event.count; });
   } else if (event.target == Target::kAllRecorders) {
     units = layout.recorders();
+  } else if (event.target == Target::kLastZone) {
+    units = layout.last_zone();
   } else {
     units = run_.draws("victims", index).some(units, event.count);
   }
@@ -257,6 +259,10 @@ void Events::happen(size_t index, const Victims& victims) {
       *press.burst_began_s += waited_s;
     }
     return presses_.plan(presses);
+  }
+  if (event.target == Target::kLastZone && run_.sites != nullptr) {
+    const double back_s = std::min(run_.now_s() + event.for_s, run_.workload.duration_s);
+    run_.sites->silence(run_.sites->size() - 1, event.for_s > 0 ? run_.at(back_s) : os::kNever);
   }
   for (const Victim& victim : victims) faults_.warn_of(event, victim.role, victim.unit);
   bool loses_data = false;

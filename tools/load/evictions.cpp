@@ -34,7 +34,7 @@ uint64_t evictions_needed(const Workload& workload) {
   for (const Event& event : workload.events) {
     if (event.kind == Kind::kDestroy || event.kind == Kind::kOldDisk ||
         event.kind == Kind::kCorrupt)
-      harmed += event.count;
+      harmed += event.target == Target::kLastZone ? kCopies : event.count;
   }
   return kCopies - std::min(harmed, kCopies - 1);
 }

@@ -24,10 +24,12 @@ Faults::Faults(Run& run, Servers& servers, Rooms& rooms, Presses& presses)
       scope_(run.loop()) {}
 
 void Faults::survey() {
-  const Connections connections;
+  std::map<int, Connections> by_network;
   surveyed_.clear();
   for (const auto& room : rooms_.all()) {
-    for (const Connection& connection : connections.of(room->pids())) {
+    const int network = run_.network_of(room->plan().machine);
+    const InNetwork there(network);
+    for (const Connection& connection : by_network[network].of(room->pids())) {
       surveyed_.emplace_back(room.get(), connection);
     }
   }

@@ -25,8 +25,11 @@ os::Task<> time_searches(Run& run) {
 
 // No list is owed while the gateways, or so many recorders that a mark's three may be among them,
 // are failing or have just come back.
-bool excuses_lists(const Workload& workload, const Event& event, double at_s) {
+bool excuses_lists(const Run& run, Machine gateway, const Event& event, double at_s) {
+  const Workload& workload = run.workload;
   if (at_s < event.at_s || at_s > event.at_s + event.for_s + kListedWithinS) return false;
+  if (event.target == Target::kLastZone)
+    return std::ranges::count(run.layout.last_zone(), gateway) > 0;
   const bool whole_machine = event.kind == Kind::kDestroy || event.kind == Kind::kPowerLoss;
   const bool may_hit_gateway = whole_machine && workload.cluster.machines < kMachinesToSpare;
   return event.target == Target::kAnyGateway || event.target == Target::kAllRecorders ||
@@ -45,8 +48,8 @@ os::Task<> note_lists(Run& run, Machine gateway) {
     const double began_s = run.now_s();
     auto answer = co_await os::attempt(run.ask(command, 0s));
     const auto excuses = [&](const Event& event) {
-      return excuses_lists(run.workload, event, began_s) ||
-             excuses_lists(run.workload, event, run.now_s());
+      return excuses_lists(run, gateway, event, began_s) ||
+             excuses_lists(run, gateway, event, run.now_s());
     };
     if (std::ranges::none_of(run.workload.events, excuses)) listings.looks_s.push_back(began_s);
     for (const Json& mark : answer ? answer->at("marks") : Json::array())

@@ -49,6 +49,7 @@ Layout::Layout(const Workload& workload, std::vector<os::HostAndPort> hosts,
                std::optional<Machine> own, uint64_t gateways)
     : hosts_(std::move(hosts)),
       own_(own),
+      zones_(workload.cluster.zones),
       recorders_(range(0, workload.cluster.recorders)),
       gateways_(range(machines() - std::min(gateways, machines()), machines())) {
   const bool spare = machines() >= kMachinesToSpare && gateways_.size() <= machines() / 2;
@@ -62,6 +63,10 @@ Layout::Layout(const Workload& workload, std::vector<os::HostAndPort> hosts,
     room_homes_.push_back(room_machines_[rooms_dealt_++ % room_machines_.size()]);
   }
   if (separate()) draw_doomed(workload);
+  if (std::ranges::count(workload.events, Target::kLastZone, &Event::target) > 0) {
+    if (zones_ < 2) fail(Cause::kInvalid, "the target last_zone needs two zones or more");
+    for (const Machine machine : last_zone()) std::erase(safe_, machine);
+  }
   if (safe_.empty())
     fail(Cause::kInvalid, "events hit every machine, so none can keep the ledger: add machines");
   idle_.assign(std::ranges::upper_bound(safe_, room_machines_.back()), safe_.end());
@@ -73,7 +78,7 @@ void Layout::draw_doomed(const Workload& workload) {
     if (!needs_owner(event)) continue;
     std::vector<Machine> victims = candidates_for_owner(event);
     std::erase_if(victims, [&](Machine machine) { return !is_up(machine, event.at_s); });
-    if (event.target != Target::kAllRecorders)
+    if (event.target != Target::kAllRecorders && event.target != Target::kLastZone)
       victims = Draws(workload.seed, "victims", index).some(victims, event.count);
     for (const Machine victim : victims) {
       machine_back_s_[victim] = back_at_s(event);
@@ -86,9 +91,16 @@ void Layout::draw_doomed(const Workload& workload) {
 
 std::vector<Machine> Layout::candidates_for_owner(const Event& event) const {
   if (event.target == Target::kAnyGateway) return gateways_;
+  if (event.target == Target::kLastZone) return last_zone();
   if (role_of(event.target) == Role::kRecorder) return recorders_;
   const size_t ranks = event.target == Target::kTopRoom ? event.count : room_homes_.size();
   return range(0, std::min({ranks, room_homes_.size(), room_machines_.size()}));
+}
+
+std::vector<Machine> Layout::last_zone() const {
+  std::vector<Machine> found = range(0, machines());
+  std::erase_if(found, [this](Machine machine) { return zone_of(machine) + 1 != zones_; });
+  return found;
 }
 
 std::vector<Machine> Layout::local_machines() const {

@@ -37,6 +37,9 @@ class Layout {
   os::HostAndPort endpoint(Machine machine, Port port) const;
   os::Address address(Machine machine, Port port) const;
 
+  // Machines are dealt out to the zones in turn. With none, all are in 0.
+  uint64_t zone_of(Machine machine) const { return zones_ == 0 ? 0 : machine % zones_; }
+  std::vector<Machine> last_zone() const;
   // A machine that replaces a destroyed one has a new name.
   std::string name(Machine machine) const;
   // From a name, or from the address of a recorder.
@@ -91,6 +94,7 @@ class Layout {
 
   std::vector<os::HostAndPort> hosts_;
   std::optional<Machine> own_;
+  uint64_t zones_;
   std::vector<Machine> recorders_;
   std::vector<Machine> gateways_;
   std::vector<Machine> room_machines_;

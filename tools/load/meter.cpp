@@ -54,6 +54,14 @@ os::Task<> Meter::run() {
 
 void Meter::count_kernel_totals() {
   std::map<std::string, double> totals{{"bytes_sent", traffic_of(ip_).bytes_sent}};
+  if (const Sites* sites = run_.sites) {
+    totals["bytes_between_zones"] = static_cast<double>(sites->bytes_carried());
+    totals["bytes_sent"] += totals["bytes_between_zones"];
+    for (size_t zone = 1; zone < sites->size(); ++zone) {
+      const InNetwork there(sites->network(zone));
+      totals["bytes_sent"] += traffic_of(Sites::address(zone)).bytes_sent;
+    }
+  }
   for (const Server* recorder : servers_.all(Role::kRecorder)) {
     totals["kernel_bytes_written"] += static_cast<double>(recorder->bytes_written());
     totals["recorders_cpu_s"] += recorder->cpu_s();

@@ -131,7 +131,7 @@ std::string ip_of(const std::string& host) {
 
 Traffic traffic_of(const std::string& ip) {
   const std::string label = device_with(ip) + ":";
-  std::ifstream in("/proc/self/net/dev");
+  std::ifstream in("/proc/thread-self/net/dev");
   for (std::string word; in >> word && word != label;) continue;
   // Eight for what was received and then those for what was sent, each from bytes and packets on.
   std::array<double, 10> column{};
@@ -145,7 +145,7 @@ size_t Connections::count_at(const std::string& ip) const {
 }
 
 Connections::Connections() {
-  std::ifstream in("/proc/self/net/tcp");
+  std::ifstream in("/proc/thread-self/net/tcp");
   std::string line;
   std::getline(in, line);
   while (std::getline(in, line)) {

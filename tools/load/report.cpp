@@ -105,6 +105,8 @@ void add_costs(Json& report, const Tally& total, const std::string& phase) {
 
   member(report, phase + "naive_bytes") = number(std::round(total.sum(phase + "naive_bytes")));
   member(report, phase + "bytes_sent") = number(total.sum(phase + "bytes_sent"));
+  if (const double crossed = total.sum(phase + "bytes_between_zones"); crossed > 0)
+    member(report, phase + "bytes_between_zones") = number(crossed);
 }
 
 }  // namespace

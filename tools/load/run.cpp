@@ -32,7 +32,8 @@ Launch Run::launch(const std::string& program, Machine machine, const std::strin
                         {"TICKREC_GATEWAYS", addresses(layout.gateways(), Port::kGateway)},
                         {"TICKREC_UNSENT", folder_of(machine) / "unsent"},
                         {"TICKREC_RECORDERS", addresses(layout.seeds(), Port::kRecorder)},
-                        {"XDG_CACHE_HOME", folder_of(machine) / "cache"}}};
+                        {"XDG_CACHE_HOME", folder_of(machine) / "cache"}},
+          .network = network_of(machine)};
 }
 
 Launch Run::command(std::vector<std::string> arguments, Machine machine) const {

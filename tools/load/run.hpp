@@ -6,6 +6,7 @@
 
 #include "load/child.hpp"
 #include "load/layout.hpp"
+#include "load/sites.hpp"
 #include "load/tally.hpp"
 #include "load/workload.hpp"
 #include "os/scope.hpp"
@@ -51,6 +52,7 @@ class Run {
   Layout layout;
   RunOptions options;
   os::RealHost& real;
+  Sites* sites = nullptr;  // Only for zones that are far apart, on one computer.
   Findings findings;
   const tick_gate::Prices prices = tick_gate::Prices::measure();
   // 0, unless this driver was started again after its machine failed. It skips what came before.
@@ -90,6 +92,10 @@ class Run {
   // The game's second build, which plays as the first until a patch is written into it.
   std::filesystem::path planted_library(const RoomGroup& rooms) const {
     return options.build / "games" / rooms.game / (rooms.library_name() + "_planted.so");
+  }
+  // As for InNetwork.
+  int network_of(Machine machine) const {
+    return sites == nullptr ? -1 : sites->network(layout.zone_of(machine));
   }
   std::filesystem::path folder_of(Machine machine) const;
   // All that rooms and their uplinks keep on it.

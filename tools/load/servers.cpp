@@ -45,6 +45,8 @@ void Server::launch() {
       .option("--advertise", run_.layout.address(machine_, port))
       .option("--http", "127.0.0.1:0")
       .option("--data", data().string());
+  if (run_.workload.cluster.zones > 0)
+    launch.option("--zone", fmt::format("zone-{}", run_.layout.zone_of(machine_)));
   if (role_ == Role::kRecorder) {
     launch.option("--budget", std::llround(run_.workload.cluster.budget_mb * kMb))
         .option("--mark-share", run_.workload.cluster.mark_share);

@@ -21,9 +21,10 @@ using Names = std::span<const std::string_view>;
 constexpr auto kKinds = std::to_array<std::string_view>(
     {"corrupt", "crash", "destroy", "lose_log", "mark_burst", "new_build", "old_disk", "partition",
      "pause", "power_loss", "release_burst", "rerun_burst", "restart", "slow"});
+constexpr uint64_t kMostZones = 5;  // Scaling leaves each a recorder.
 constexpr auto kTargets = std::to_array<std::string_view>(
     {"any_gateway", "any_uplink", "all_recorders", "any_recorder", "any_room", "busiest_recorder",
-     "new_mark_holder", "new_mark_room", "old_mark_holder", "top_room"});
+     "last_zone", "new_mark_holder", "new_mark_room", "old_mark_holder", "top_room"});
 constexpr auto kRoles =
     std::to_array<std::string_view>({"recorder", "gateway", "room", "uplink", "worker"});
 constexpr auto kGames = std::to_array<std::string_view>({"synthetic", "ashfall", "brawl"});
@@ -130,6 +131,10 @@ class Section {
 void read_cluster(Section& in, Workload::Cluster& cluster) {
   in.integer("machines", cluster.machines, 1, kMostMachines);
   in.integer("recorders", cluster.recorders, 1, kMostMachines);
+  in.integer("zones", cluster.zones, 0, kMostZones);
+  in.number("zone_round_trip_ms", cluster.zone_round_trip_ms, 0, 2000);
+  if (cluster.zone_round_trip_ms > 0 && cluster.zones < 2)
+    in.reject("zone_round_trip_ms", "needs two zones or more");
   in.number("budget_mb", cluster.budget_mb, 1, 1e9);
   in.number("mark_share", cluster.mark_share, 0, 1);
   in.number("prefill_percent", cluster.prefill_percent, 0, 100);
@@ -212,6 +217,8 @@ Event read_event(Section& in) {
   if (event.has_target() && !acts_on(event.kind, role_of(event.target)))
     in.reject("target", fmt::format("names a {}, on which \"{}\" does not act",
                                     name_of(role_of(event.target)), name_of(event.kind)));
+  if (event.target == Target::kLastZone && event.kind != Kind::kDestroy)
+    in.reject("target", "names a zone, on which only \"destroy\" acts");
   return event;
 }
 

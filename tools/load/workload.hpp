@@ -63,6 +63,7 @@ enum class Target : uint8_t {
   kAnyRecorder,
   kAnyRoom,
   kBusiestRecorder,
+  kLastZone,
   kNewMarkHolder,
   kNewMarkRoom,
   kOldMarkHolder,
@@ -101,6 +102,8 @@ struct Workload {
   struct Cluster {
     uint64_t machines = 6;
     uint64_t recorders = 3;
+    uint64_t zones = 0;
+    double zone_round_trip_ms = 0;
     double budget_mb = 2000;
     double mark_share = 0.5;
     double prefill_percent = 0;
