@@ -319,7 +319,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A take-over does not repeat an engine's `chdir` or `setenv`](engine-take-over-forgets-folder.md): **open**
 - [A take-over gave an engine's static other bytes of `/dev/urandom`](engine-take-over-changes-salt.md)
 - [An engine's global read as its first value in every step](engine-global-reads-first-value.md)
-- [A patch whose constructor sets a variable is "Equivalent"](engine-constructor-setenv-identical.md): **open**
+- [A patch whose constructor sets a variable is "Equivalent"](engine-constructor-setenv-identical.md): **partly fixed**
 - [`srand` in an engine's global constructor was lost](engine-constructor-seed-ignored.md): **partly fixed**
 - [An engine could not map a file outside its constructors](engine-cannot-map-files.md)
 - [`each` left out the named numbers of a script's list](each-leaves-out-named-numbers.md)

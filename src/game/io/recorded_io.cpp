@@ -58,7 +58,9 @@ bool RecordedIo::has_passed_breakpoint() const {
 }
 
 void RecordedIo::log(const Reading& reading) {
-  if (reading.path == ingame::kOtherDiceSubject) other_settings_[ingame::kOtherDiceSubject] = 1;
+  for (const char* const subject : {ingame::kOtherDiceSubject, ingame::kOtherVariablesSubject}) {
+    if (reading.path == subject) other_settings_[subject] = 1;
+  }
   if (reading.path == ingame::kConsoleSubject) console_before_ = reading.answer;
   if (reading.path == ingame::kChangedConsoleSubject) console_after_ = reading.answer;
 }

@@ -168,9 +168,23 @@ void keep_constructors_rand() {
   }
 }
 
+// A room of 0.3.0 logged none.
+void compare_constructors_variables() {
+  uint64_t rooms = process.constructors_variables;
+  if (is_live_room()) {
+    ask_loader(Request::kLogState, kVariablesSubject, 0, &rooms, sizeof rooms);
+  } else if (ask_loader(Request::kRecallState, kVariablesSubject, 0, &rooms, sizeof rooms) > 0 &&
+             rooms != process.constructors_variables) {
+    ask_loader(Request::kLogState, kOtherVariablesSubject, 0);
+  }
+}
+
 void create(const Exchange& call) {
   ask_for_processor_model();
-  if (owns_its_memory()) keep_constructors_rand();
+  if (owns_its_memory()) {
+    keep_constructors_rand();
+    compare_constructors_variables();
+  }
   start_world();
   WorldHeader& world = world_header();
   void* created = game.create(call.arguments[0], call.input, call.input_bytes);

@@ -128,6 +128,9 @@ constexpr const char* kChangedConsoleSubject = "its changed console";
 // differs.
 constexpr const char* kDiceSubject = "its constructors' dice";
 constexpr const char* kOtherDiceSubject = "the seed that its constructors gave rand()";
+// The same two for the digest of the variables that they have set.
+constexpr const char* kVariablesSubject = "its constructors' variables";
+constexpr const char* kOtherVariablesSubject = "the environment that its constructors set";
 
 // For kRecallDraw and kKeepDraw.
 constexpr const char* kStaticsSubject = "its statics";

@@ -95,6 +95,18 @@ int set_variable(std::string_view name, const char* value, bool replaces) {
   return to_int(result);
 }
 
+// A step's getenv() has the room's answer, which hides what a patch's constructors have set. This
+// is a sum of FNV-1a hashes, since a link may order the constructors otherwise.
+void note_constructors_variable(std::string_view name, const char* value, bool replaces) {
+  if (!is_engines_constructor()) return;
+  uint64_t hash = 0xcbf29ce484222325;
+  const char* const how = value == nullptr ? "" : replaces ? "=" : "?=";
+  for (const std::string_view part : {name, {how}, {value != nullptr ? value : ""}}) {
+    for (const char letter : part) hash = (hash ^ static_cast<uint8_t>(letter)) * 0x100000001b3;
+  }
+  process.constructors_variables += hash;
+}
+
 template <typename Id>
 Id id_of(int64_t ProcessIds::* which, Id (*real)() noexcept) {
   const ConstructorsInput input;
@@ -147,20 +159,23 @@ char* __wrap_secure_getenv(const char* name) {
 }
 
 int __wrap_setenv(const char* name, const char* value, int replaces) {
+  note_constructors_variable(name, value, replaces != 0);
   return is_recorded() ? set_variable(name, value, replaces != 0)
                        : __real_setenv(name, value, replaces);
 }
 
 int __wrap_unsetenv(const char* name) {
+  note_constructors_variable(name, nullptr, true);
   return is_recorded() ? set_variable(name, nullptr, true) : __real_unsetenv(name);
 }
 
 // The process gets a copy, since its environment must not point into the world.
 int __wrap_putenv(char* setting) {
-  if (!is_recorded()) return __real_putenv(setting);
   const char* const sign = std::strchr(setting, '=');
-  return sign != nullptr ? set_variable({setting, sign}, sign + 1, true)
-                         : set_variable(setting, nullptr, true);
+  const std::string_view name = sign != nullptr ? std::string_view(setting, sign) : setting;
+  const char* const value = sign != nullptr ? sign + 1 : nullptr;
+  note_constructors_variable(name, value, true);
+  return is_recorded() ? set_variable(name, value, true) : __real_putenv(setting);
 }
 
 // Allocators ask for the page's size, which a patch may then do too.

@@ -43,6 +43,7 @@ struct Process {
   uint64_t saved_bytes = 0;         // By the save that is running.
   // An engine's constructors have the first, which the other and a new world go on from.
   RandState constructors_rand{}, outside_rand{};
+  uint64_t constructors_variables = 0;  // A digest of those that an engine's have set.
 };
 extern Process process;
 

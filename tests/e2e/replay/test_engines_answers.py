@@ -261,12 +261,32 @@ def test_rand_goes_on_from_where_the_constructors_left_it(shop):
         assert shop.json("rerun", file, "--from", start)["verdict"] == "identical"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_a_patch_whose_constructor_sets_a_variable_is_not_passed(shop):
-    source = engine("", 'drops = {getenv("HARD") ? 4 : 3};', FILES + "int done = 0;")
-    patch = build(shop, edited(source, "done = 0", 'done = setenv("HARD", "1", 0)'))
-    report = shop.json("rerun", play(shop, source), "--build", patch, code=None)
-    assert report["verdict"] in ("differs", "inconclusive")
+HARD = 'setenv("HARD", "1", 1)'
+
+
+@pytest.mark.parametrize("original, patched, verdicts", [
+    ("0", HARD, ["inconclusive"]), (HARD, "0", ["inconclusive"]),
+    (HARD, 'setenv("HARD", "2", 1)', ["inconclusive"]),
+    (HARD, f'{HARD} + unsetenv("HARD")', ["inconclusive"]),
+    (HARD, 'putenv((char*)"HARD=1")', ["identical", "equivalent"])],
+    ids=["new", "gone", "other value", "unset", "the same"])
+def test_a_patch_passes_only_if_its_constructors_set_the_rooms_variables(shop, original, patched,
+                                                                         verdicts):
+    source = engine("", 'drops = {getenv("HARD") ? *getenv("HARD") : 3};', FILES + "int done = X;")
+    patch = build(shop, edited(source, "done = X", f"done = {patched}"))
+    file = play(shop, edited(source, "done = X", f"done = {original}"))
+    for flags in [], ["--from", 0]:
+        report = shop.json("rerun", file, "--build", patch, *flags, code=None)
+        assert report["verdict"] in verdicts
+
+
+def test_nor_does_it_pass_once_the_start_is_gone(shop):
+    source = engine("", 'drops = {getenv("HARD") ? 4 : 3};',
+                    FILES + 'struct SetUp { SetUp() { setenv("EASY", "1", 1); } } set_up;')
+    file = shop.play_without_start(build(shop, source), 2200, lead=50)
+    report = shop.json("rerun", file, "--build", build(shop, edited(source, "EASY", "HARD")),
+                       code=None)
+    assert report["verdict"] == "inconclusive"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
