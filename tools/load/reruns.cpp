@@ -50,12 +50,12 @@ Reruns::Scratch::~Scratch() {
   reruns_.run_.loop().run_elsewhere(remove, [] {});
 }
 
-Launch Reruns::launch(const std::string& subject, const Window& window,
+Launch Reruns::launch(const std::string& subject, const Window* window,
                       const Scratch& scratch) const {
   Launch rerun = run_.command({"rerun", subject}, scratch.machine);
   rerun.in_background = run_.layout.separate();
   rerun.variables["XDG_CACHE_HOME"] = scratch.folder;
-  rerun.option("--from", window.first_step).option("--to", window.last_step);
+  if (window) rerun.option("--from", window->first_step).option("--to", window->last_step);
   if (scratch.unsplit) rerun.option("--jobs", 1);
   if (scratch.on_workers) rerun.arguments.emplace_back("--workers");
   if (scratch.cached) rerun.option("--cache", (scratch.folder / "cache").string());
@@ -74,7 +74,7 @@ os::Task<Finished> Reruns::play(Launch launch) {
 
 os::Task<Reruns::Result> Reruns::verify(std::string subject, Window window, bool full_hash,
                                         const Scratch& scratch) {
-  Launch rerun = launch(subject, window, scratch);
+  Launch rerun = launch(subject, &window, scratch);
   rerun.arguments.emplace_back("--hashes");
   if (scratch.on_workers) rerun.arguments.emplace_back("--cold");
   if (full_hash) rerun.arguments.emplace_back("--full-hash");
@@ -134,7 +134,7 @@ os::Task<> Reruns::verify_patched(Mark mark, const Scratch& scratch) {
   const Bytes& blank = planted_library(run_.workload.rooms.at(mark.window.group));
   const auto write = [blank, patch, library] { write_patched(blank, patch, library); };
   co_await os::offload(run_.loop(), write);
-  Launch rerun = launch(mark.id, mark.window, scratch);
+  Launch rerun = launch(mark.id, nullptr, scratch);
   rerun.option("--build", library.string());
 
   const os::Time began = run_.loop().now();
@@ -142,13 +142,16 @@ os::Task<> Reruns::verify_patched(Mark mark, const Scratch& scratch) {
   Tally& tally = run_.findings.of(mark.window.group);
   // If the mark cannot be played at all just now, there is no report, right or wrong.
   if (finished.status == kCouldNotRun) {
-    const Finished unpatched = co_await play(launch(mark.id, mark.window, scratch));
+    const Finished unpatched = co_await play(launch(mark.id, &mark.window, scratch));
     if (!played(unpatched)) {
       tally.sample("patched_rerun_ms", kInfinitelySlow);
       co_return run_.findings.fault(tally, "failed_reruns",
                                     mark.id + ": " + printable(finished.output));
     }
-    finished = co_await play(rerun);
+    // A verdict on "the mark" waits for recorders that may have a wider window.
+    tally.add("patched_reruns_with_from");
+    rerun = launch(mark.id, &mark.window, scratch);
+    finished = co_await play(rerun.option("--build", library.string()));
   }
   tally.add("patched_reruns");
   std::optional<uint64_t> differs_at;
@@ -157,14 +160,16 @@ os::Task<> Reruns::verify_patched(Mark mark, const Scratch& scratch) {
     run_.findings.fault(tally, breach->count, mark.id + ": " + breach->what);
   const Json parts = finished.json().value("times_ms", Json::object());
   for (const auto& [part, ms] : parts.items()) tally.sample("patched_parts_ms." + part, ms);
-  tally.sample("patched_rerun_ms",
+  const bool is_confirmed = finished.json().value("confirmed", false);
+  if (is_confirmed) tally.sample("confirmed_steps", static_cast<double>(mark.window.last_step));
+  tally.sample(is_confirmed ? "confirmed_pass_ms" : "patched_rerun_ms",
                played(finished) ? in_ms(run_.loop().now() - began) : kInfinitelySlow);
 }
 
 os::Task<> Reruns::try_across_gap(std::string session, uint64_t lost_step, Machine machine) {
   const Scratch scratch(*this, machine);
   const Window across{.session = session, .first_step = lost_step - 1, .last_step = lost_step};
-  const Finished finished = co_await play(launch(session, across, scratch));
+  const Finished finished = co_await play(launch(session, &across, scratch));
   Tally& tally = run_.findings.cluster;
   if (finished.status == kRefused) tally.add("reruns_refused_at_gap");
   if (played(finished)) {

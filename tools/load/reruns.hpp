@@ -47,7 +47,8 @@ class Reruns {
   os::Task<> try_across_gap(std::string session, uint64_t lost_step, Machine machine);
 
  private:
-  Launch launch(const std::string& subject, const Window& window, const Scratch& scratch) const;
+  // With no window, it has default options.
+  Launch launch(const std::string& subject, const Window* window, const Scratch& scratch) const;
   // As an engineer would, it tries again for a while if the cluster does not answer.
   os::Task<Finished> play(Launch launch);
   void tally_pieces(const Finished& finished, const Scratch& scratch, Tally& tally);

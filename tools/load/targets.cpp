@@ -28,7 +28,7 @@ struct SpeedTarget {
 };
 
 // clang-format off
-constexpr std::array<SpeedTarget, 19> kSpeedTargets{{
+constexpr std::array<SpeedTarget, 21> kSpeedTargets{{
     {"F8-to-rerun, p99 of all presses",   "f8_to_rerun_ms_all",      "p99",  {},           {2500, 1500}, "ms"},
     {"F8-to-rerun, ordinary presses",     "f8_to_rerun_ms",          "p99",  {500, 300},   {1500, 800},  "ms"},
     {"F8-to-rerun at a fault",            "f8_to_rerun_ms_at_fault", "p99",  {},           {3000, 2000}, "ms"},
@@ -40,6 +40,8 @@ constexpr std::array<SpeedTarget, 19> kSpeedTargets{{
     {"Acknowledgement in a burst",        "ack_ms_in_burst",         "p99",  {},           {1000, 300},  "ms"},
     {"Acknowledgement in the first 10 s", "ack_ms_at_start",         "p99",  {},           {2000, 1000}, "ms"},
     {"Patched re-run, p99",               "patched_rerun_ms",        "p99",  {1000, 700},  {},           "ms"},
+    {"A confirmed pass, p99",             "confirmed_pass_ms",       "p99",  {},           {},           "ms"},
+    {"Steps that it played, median",      "confirmed_steps",         "p50",  {},           {},           ""},
     {"Re-run in a burst of re-runs",      "old_mark_rerun_ms",       "p99",  {},           {},           "ms"},
     {"Unmarked moment restored, p99",     "unmarked_restore_ms",     "p99",  {2500, 1000}, {},           "ms"},
     {"Added to a step, p99.9",            "added_cpu_us",            "p999", {500, 150},   {500, 150},   "us"},
@@ -207,6 +209,8 @@ std::string heavy_rows(const Json& rooms, const GroupFacts& facts, size_t group)
          spread_row("Acknowledgement, p99", rooms["ack_ms"], "p99", "ms", {200, 50}) +
          spread_row("Patched re-run, p99", rooms["patched_rerun_ms"], "p99", "ms",
                     {1.5 * g_ms + 500, 1.1 * g_ms + 200}) +
+         spread_row("A confirmed pass, p99", rooms.value("confirmed_pass_ms", Json::object()),
+                    "p99", "ms", {}) +
          spread_row("Added to a step, p99.9", rooms["added_cpu_us"], "p999", "us",
                     {tick_gate::margin_us(true), 0}) +
          cpu_row(rooms, facts.game == "brawl" ? Goal{8.5, 5.5} : Goal{5, 3});
