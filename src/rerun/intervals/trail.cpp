@@ -21,6 +21,20 @@ constexpr uint64_t kSecondsBetweenStones = 30;
 constexpr uint64_t kMostBytes = 2'000'000'000;
 constexpr size_t kNameLetters = 32;
 
+Stone stone_of(Step step, StateHash hash, BytesView world, const std::set<uint32_t>& pages) {
+  Stone stone;
+  stone.set_step(step.number());
+  stone.set_hash(static_cast<uint64_t>(hash));
+  stone.set_world_bytes(world.size());
+  Bytes content;
+  for (const uint32_t page : pages) {
+    stone.add_pages(page);
+    content.append(world.substr(page * kPageBytes, kPageBytes));
+  }
+  stone.set_content(format::compress(content));
+  return stone;
+}
+
 }  // namespace
 
 uint64_t steps_between_stones(const format::SessionInfo& session) {
@@ -80,19 +94,21 @@ void StoneCutter::note(const Replay& replay) {
 }
 
 Stone StoneCutter::cut(const Replay& replay) const {
-  const BytesView world = replay.player().world().view();
-  Stone stone;
-  stone.set_step(replay.step().number());
-  stone.set_hash(replay.answer().hash());
-  stone.set_world_bytes(world.size());
+  Stone stone = stone_of(replay.step(), StateHash{replay.answer().hash()},
+                         replay.player().world().view(), pages_);
   if (base_step_) stone.set_base_step(*base_step_);
-  Bytes content;
-  for (const uint32_t page : pages_) {
-    stone.add_pages(page);
-    content.append(world.substr(page * kPageBytes, kPageBytes));
-  }
-  stone.set_content(format::compress(content));
   return stone;
+}
+
+Stone stone_between(BytesView opened, const Snapshot& world) {
+  const BytesView later = world.world->view();
+  std::set<uint32_t> pages;
+  for (uint64_t offset = 0; offset < later.size(); offset += kPageBytes) {
+    if (offset >= opened.size() ||
+        opened.substr(offset, kPageBytes) != later.substr(offset, kPageBytes))
+      pages.insert(offset / kPageBytes);
+  }
+  return stone_of(world.step, world.hash, later, pages);
 }
 
 void lay(const Stone& stone, WorldFile& world) {

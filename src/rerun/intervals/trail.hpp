@@ -49,6 +49,9 @@ class StoneCutter {
   std::set<uint32_t> pages_;
 };
 
+// With the pages in which `world` differs from `opened`, the room that its build opens.
+Stone stone_between(BytesView opened, const Snapshot& world);
+
 // Turns `world`, which is the stone's base, into the stone's. Throws kDamaged unless that then has
 // its hash.
 void lay(const Stone& stone, WorldFile& world);

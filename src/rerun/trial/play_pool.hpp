@@ -20,7 +20,7 @@ class PlayPool {
   void expect(std::vector<PlayTask> tasks);
   // Waits for it, expected or not, and throws what its play threw.
   PlayResult take(const PlayTask& task);
-  // Ends every play, and drops the results that were not taken.
+  // Ends every play, and drops the results that were not taken, but for those of other seeds.
   void forget_all();
 
  private:

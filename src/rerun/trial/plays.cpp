@@ -6,6 +6,7 @@
 #include "base/limits.hpp"
 #include "game/server/config.hpp"
 #include "rerun/trial/later_readings.hpp"
+#include "rerun/trial/sent_world.hpp"
 #include "rerun/trial/server_inputs.hpp"
 
 namespace tickrec::rerun {
@@ -66,7 +67,10 @@ Plays::Plays(Recording& recording, const Trial& trial, const PatchedStart& start
       usual_from_step_0_(trial.player.usual_readings),
       builds_{contender_at(terms.start, start.original, session_, trial.player, trial),
               contender_at(terms.start, start.patched, session_, patch_player, trial)},
-      can_play_elsewhere_(trial.elsewhere.slots > 0 && start.method != Method::kFromStep0) {
+      can_play_elsewhere_(trial.elsewhere.slots > 0) {
+  if (can_play_elsewhere_ && is_worth_sending(start, terms.start, session_))
+    world_to_send_ = pack_world(recording, trial, builds_.patched.start, patch_player);
+  if (start.method == Method::kFromStep0 && world_to_send_.empty()) can_play_elsewhere_ = false;
   const uint64_t second = session_.steps_per_second();
   const Step first = terms.start;
   const Step last = std::min(terms.steps.last, terms.failure + kSecondsAfterFailure * second);

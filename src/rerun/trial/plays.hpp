@@ -82,6 +82,8 @@ class Plays {
   uint64_t steps_of(const PlayTask& task) const;
   // Whether there are workers, and they would come by the same worlds and plays.
   bool can_play_elsewhere() const { return can_play_elsewhere_; }
+  // Fields of a PlayRequest that give them the patch's world. Empty if they make it themselves.
+  const Bytes& world_to_send() const { return world_to_send_; }
   // Progress is told as that part of the steps.
   void note_progress(size_t done, size_t all) { done_ = (terms_.steps.count() - 1) * done / all; }
 
@@ -164,6 +166,7 @@ class Plays {
   Step past_the_bug_;
   Contenders builds_;
   bool can_play_elsewhere_;
+  Bytes world_to_send_;
   Script window_, new_room_;
   Play whole_session_;
   Joins earlier_joins_;

@@ -2,7 +2,7 @@
 
 #include "rerun/trial/changed_files.hpp"
 #include "rerun/trial/graft_method.hpp"
-#include "rerun/trial/play_task.pb.h"
+#include "rerun/trial/sent_world.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -74,7 +74,7 @@ std::map<PlayTask, Ending> play_elsewhere(const Plays& plays, std::vector<PlayTa
   std::vector<Elsewhere::Share> shares;
   shares.reserve(bundles.size());
   for (const Bundle& bundle : bundles)
-    shares.push_back({request_for(plays.terms(), bundle), bundle.steps});
+    shares.push_back({request_for(plays.terms(), bundle) + plays.world_to_send(), bundle.steps});
   const std::vector<Bytes> answers = plays.trial().elsewhere.play(shares);
   std::map<PlayTask, Ending> endings;
   for (size_t place = 0; place < answers.size(); ++place)
@@ -98,8 +98,11 @@ Bytes play_share(Recording& recording, Trial trial, BytesView request) {
   trial.steps = terms.steps;
   trial = with_files_placed(recording, std::move(trial));
   trial.has_passed_window = true;
+  if (asked.has_world()) trial.steps.first = terms.start;
   Occasion occasion(recording, trial);
-  const std::optional<PatchedStart> start = start_by_graft(occasion);
+  const std::optional<PatchedStart> start =
+      asked.has_world() ? start_in_sent_world(occasion, asked.world(), terms.steps.first)
+                        : start_by_graft(occasion);
   if (!start) return {};
   Plays plays(recording, trial, *start, occasion.patch_player, terms);
   Contenders lane = plays.builds();

@@ -66,12 +66,14 @@ def test_verdicts_checks_and_proofs_are_the_commands_own(make_cluster, tmp_path)
         cluster.tickrec("rerun", mark).stdout
 
 
+@pytest.mark.parametrize("field", ["", "int added = 0;"], ids=["graft", "own_world"])
 @pytest.mark.parametrize("cure, verdict", [("0", "proved"), ("hits < 5 ? 0 : -5", "inconclusive")])
-def test_a_spread_proof_is_the_same_though_a_worker_dies(make_cluster, tmp_path, cure, verdict):
+def test_a_spread_proof_is_the_same_though_a_worker_dies(make_cluster, tmp_path, cure, verdict,
+                                                         field):
     cluster, shop = make_cluster(recorders=3, gateways=1, workers=3), Workshop(tmp_path)
     game = world("int hits = 0, damage = 0;", """damage = actions.empty() ? 0 : (++hits, -5);
         for (volatile int work = 0; work < 50'000; work = work + 1) {}""")
-    original, patch = shop.build_all(game, edited(game, "-5", cure))
+    original, patch = shop.build_all(game, edited(game, "-5", cure, "int hits", field + "int hits"))
     mark = mark_in(cluster, original, 900, [(800, INPUT, 1, "hit")])
     command = "prove", mark, "--build", patch, *shop.check("expect(w.damage >= 0)")
     with ThreadPoolExecutor(1) as pool:

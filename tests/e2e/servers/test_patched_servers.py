@@ -65,6 +65,16 @@ def test_a_patch_to_the_decoder_is_not_called_identical(desk):
     desk.tickrec("rerun", file, "--build", harmless)
 
 
+def test_nor_if_that_shows_only_long_before_the_window(desk):
+    server = edited(SERVER, "frames < 90", "frames < 2500", "33000", "100")
+    rerun = "rerun", desk.record(build(desk, server)).file, "--build"
+    patch = build(desk, edited(server, "return byte", "return (signed char)byte"))
+    assert desk.json(*rerun, patch, "--from", 2000)["verdict"] == "identical"
+    assert desk.json(*rerun, patch, code=INCONCLUSIVE)["doubt"] == "decoder"
+    harmless = build(desk, edited(server, "return byte", "return byte % 201"))
+    assert desk.json(*rerun, harmless)["confirmed"]
+
+
 def test_nor_is_one_that_takes_its_inputs_a_frame_sooner(desk):
     put = "  if (frames % 5 == 0) tickrec_put_input(1, &frames, sizeof frames);\n"
     late = edited(SERVER, "  tickrec_put_input(1, &move, sizeof move);\n", "/* first */",
