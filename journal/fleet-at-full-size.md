@@ -1,0 +1,73 @@
+# The rebuilt fleet at full size
+
+**The question.** [0.3.0 collapsed at this size](where-time-goes-0.3.0.md), and [100 machines](fleet-on-100-machines.md) cannot show that. The simulation keeps its budgets at 1,000, but has no real connections,
+and no tunnel that delays a first packet for seconds. Does `fleet.toml` hold its gates on 1,000 separate machines that start together, which machines are fullest, and where does a press's time go?
+
+## 500 machines, at 47a5b94c
+
+1,000 were asked for and refused: 500 were the most to be had. So this is one run of `fleet.toml --scale 0.5`, with 2,000 rooms, 25,000 marks and a burst of 250, on one-core virtual machines whose speeds differ by up to two times.
+**Every gate held**, without part 3 of Tick. G was 0.62 s. [The limit](where-time-goes-0.3.0.md) is about 0.3 s at the median and 0.8 s at 99%.
+
+Two storms were found in the simulation beforehand, once it had 4,000 rooms and 50,000 marks: holders' news of new marks, and a survey for each room that came back from a partition.
+A third was found by reading: the audit's `clients` would have surveyed the fleet for each of its sessions.
+
+| The 99%, or else the figure | The must | Measured |
+|---|--:|--:|
+| The ledger takes changes, s | 30 | 2.3 |
+| Finding a mark, s | 0.3 | **0.61** |
+| A search; `status`, s | 1 | 0.24; 0.67 |
+| The busiest gateway's idle share, quiet | 50% | 71% |
+| Rooms that left a healthy recorder | 2% | 0 |
+| Marks verified a second | 30 | 49 |
+| F8-to-rerun of all presses, s | 2.5 | **3.8** |
+| Ordinary; at a fault; in the burst; in the first 10 s | 1.5; 3; 3; 3 | **1.85; 5.2; 4.9; 4.0** |
+| Acknowledgement, s: the same | 0.3; 1; 1; 2 | 0.20; **2.2**; 0.57; **2.9** |
+| A room's recording: CPU; memory; bytes against naive | 2%; 80 MB; 5% | 1.6%; 74 MB; 3.3% |
+| Late steps after the first 10 s, with no control | 0.2% | **1.1%** |
+
+| Presses, ms | Median | 90% | 99% | Last | Longest phase of the slowest tenth, in |
+|---|--:|--:|--:|--:|--:|
+| **all: 1707** | 789 | 1930 | 3810 | 23500 | |
+| save | 49 | 120 | 1050 | 3110 | 14 |
+| command | 15 | 38 | 130 | 456 | 0 |
+| find | 96 | 221 | 612 | 1260 | 1 |
+| dispatch | 51 | 363 | 1700 | 22400 | 49 |
+| restore | 146 | 287 | 614 | 1690 | 9 |
+| catch_up | 0 | 43 | 98 | 518 | 0 |
+| play | 339 | 796 | 1510 | 2730 | 98 |
+| rest | 10 | 25 | 62 | 451 | 0 |
+| **in_burst: 220** | 1980 | 2970 | 4920 | 6100 | |
+| save | 61 | 218 | 891 | 1070 | 0 |
+| command | 30 | 75 | 158 | 169 | 0 |
+| find | 191 | 471 | 727 | 837 | 0 |
+| dispatch | 354 | 1180 | 3350 | 4780 | 12 |
+| restore | 280 | 530 | 1260 | 1530 | 1 |
+| catch_up | 40 | 86 | 152 | 518 | 0 |
+| play | 813 | 1370 | 1760 | 2730 | 9 |
+| rest | 22 | 45 | 137 | 451 | 0 |
+| **ordinary: 1404** | 748 | 1080 | 1850 | 23500 | |
+| save | 48 | 90 | 227 | 995 | 2 |
+| command | 14 | 29 | 120 | 456 | 1 |
+| find | 87 | 165 | 344 | 923 | 4 |
+| dispatch | 34 | 226 | 502 | 22400 | 11 |
+| restore | 138 | 210 | 371 | 1690 | 6 |
+| catch_up | 0 | 42 | 85 | 447 | 1 |
+| play | 324 | 557 | 918 | 1690 | 116 |
+| rest | 9 | 18 | 45 | 121 | 0 |
+
+| Cores, % | games | driver | uplinks | recorder | gateway | worker | plays | others | interrupts | stolen | disk | idle | Packets a second: median; 99% | MB sent a second | Connections |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| events, gateway m497 | 0 | 2 | 0 | 3 | 11 | 0 | 0 | 15 | 4 | 7 | 0 | 61 | 372; 2840 | 0.1; 9.3 | 404; 550 |
+| events, seeds with rooms | 33 | 5 | 3 | 2 | 0 | 0 | 0 | 7 | 2 | 4 | 0 | 45 | 192; 747 | 0.3; 6.6 | 152; 247 |
+| events, with rooms | 33 | 5 | 3 | 2 | 0 | 0 | 0 | 7 | 2 | 4 | 0 | 45 | 193; 819 | 0.3; 6.6 | 154; 247 |
+| events, without rooms | 0 | 2 | 0 | 2 | 0 | 1 | 25 | 10 | 2 | 4 | 0 | 54 | 284; 1620 | 0.0; 4.5 | 260; 424 |
+| quiet, gateway m497 | 0 | 2 | 0 | 2 | 8 | 0 | 0 | 11 | 2 | 6 | 0 | 71 | 303; 484 | 0.1; 0.4 | 235; 552 |
+| quiet, seeds with rooms | 33 | 5 | 2 | 2 | 0 | 0 | 0 | 7 | 2 | 4 | 0 | 46 | 178; 459 | 0.3; 5.5 | 132; 224 |
+| quiet, with rooms | 33 | 5 | 2 | 2 | 0 | 0 | 0 | 6 | 2 | 3 | 0 | 48 | 178; 518 | 0.3; 5.5 | 133; 231 |
+| quiet, without rooms | 0 | 2 | 0 | 2 | 0 | 1 | 22 | 9 | 2 | 4 | 0 | 58 | 251; 912 | 0.0; 3.5 | 247; 378 |
+| start, with rooms | 35 | 4 | 11 | 5 | 0 | 6 | 2 | 8 | 2 | 5 | 0 | 23 | 236; 1290 | 0.4; 5.3 | 94; 175 |
+
+`others` is mostly the tunnel that carries the machines' packets.
+
+**Why the last were last.** No machine in the middle is full: seeds look like any other machine, and a gateway has 300 packets a second where 0.3.0's had 4,800 among 1,000. The slowest presses are the burst's, which wait for a worker and then share its core.
+One quiet press waited 22 s in dispatch. A look-up takes 87 ms at the median where its round trips need about 35, and twice as long in the burst.
