@@ -103,3 +103,7 @@ One run. G was 2.0 s in light rooms and 4.2 s in heavy ones. Every gate held but
 The slowest tenth waited in play (42 of 64) and in dispatch (22). A play beside four rooms gets about a third of a core, yet no window had more than four pieces, and heavy rooms' had one at the median.
 Quiet machines with rooms were 36% idle, and played for 3%. 562 pieces were started again in 700 re-runs. So the next step is more pieces while the fleet is quiet, and cheaper split points.
 In the first 10 s, uplinks took 25% of each core and 4% was idle.
+
+## Heavy rooms and verdicts
+
+**The questions.** With striped split points and more pieces, where does a heavy press wait now (`limits.toml`)? And how long does a confirmed pass take on 100 workers, 15 minutes into a session (`patch-loop.toml`)?
