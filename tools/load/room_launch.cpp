@@ -79,6 +79,7 @@ Launch bots_launch(const Run& run, const RoomPlan& plan) {
 RoomLaunch launch_of(const Run& run, const RoomPlan& plan) {
   RoomLaunch launch{server_launch(run, plan), bots_launch(run, plan)};
   launch.server.log = launch.bots.log = run.options.logs / (plan.name + ".log");
+  launch.bots.network = launch.server.network;
   return launch;
 }
 
