@@ -31,6 +31,8 @@ constexpr unsigned kFailuresPerHolder = 3;
 // It can be long, since others are asked for the same objects meanwhile.
 constexpr os::Duration kTimeout = 15s;
 constexpr os::Duration kTimeForOptional = 1s;
+// The only holder of an object is given up once it has been silent for twice this.
+constexpr os::Duration kTimeToPing = 400ms;
 constexpr os::Duration kPauseAfterFailure = 100ms;
 // On an idle network: before a holder that has yet to reply is asked for what another owes, and
 // before any is asked again.
@@ -87,6 +89,13 @@ class Transfer {
   }
 
   os::Task<std::vector<ObjectId>> run(Fetcher::Take take) {
+    os::Scope watching(host_.loop);
+    std::set<os::Address> only_holders;
+    for (const auto& [place, item] : remaining_) {
+      if (item.wanted.where == Wanted::Where::kOnlyThere &&
+          only_holders.insert(item.wanted.holder).second)
+        watching.spawn(until_silent(host_, item.wanted.holder, kTimeToPing));
+    }
     while (worth_waiting()) {
       for (unsigned round = 0; round < requests_per_holder_; ++round) {
         for (size_t holder = 0; holder < holders_.size(); ++holder) ask(holder);
@@ -141,6 +150,7 @@ class Transfer {
     if (is_bound(item.wanted) ? holders_[holder].address != item.wanted.holder
                               : holders_[holder].has_only_its_own)
       return false;
+    if (item.wanted.where == Wanted::Where::kOnlyThere && is_silent(holder)) return false;
     const bool may_come = patient() && item.wanted.where != Wanted::Where::kOnlyThere;
     return holders_[holder].failures < kFailuresPerHolder &&
            (may_come || !item.lacked_at.contains(holder));

@@ -210,6 +210,13 @@ TEST_F(FetchingStripes, WhatOneLacksIsWaitedForOnlyIfItIsOnItsWay) {
   EXPECT_THAT(fetch(3s), IsEmpty());
 }
 
+TEST_F(FetchingStripes, ASilentOneGetsLittleOfThePatience) {
+  stripe(Wanted::Where::kOnlyThere);
+  universe_.wires.isolate("d");
+  EXPECT_EQ(fetch(10s).size(), kObjects / 2);
+  EXPECT_LT(took_, 2s);
+}
+
 TEST_F(FetchingStripes, AFrozenOneIsNotWaitedOut) {
   stripe(Wanted::Where::kOnlyThere).delay = 1h;
   EXPECT_EQ(fetch().size(), kObjects / 2);
