@@ -11,7 +11,15 @@ namespace {
 
 // A recorder is given no further order, or no further batch, while it has this much in progress.
 constexpr unsigned kOrdersAtOnce = 32;
-constexpr uint64_t kBytesAtOnce = 16 * limits::kMiB;
+constexpr uint64_t kLeastWindow = 16 * limits::kMiB;
+constexpr uint64_t kMostWindow = 256 * limits::kMiB;
+// Less says nothing of a speed.
+constexpr uint64_t kBytesWorthTiming = 4 * limits::kMiB;
+// Of the best rate: above the first, orders mostly wait for replies; below the second, for each
+// other.
+constexpr double kRateToGrow = 0.6;
+constexpr double kRateToShrink = 0.4;
+constexpr auto kWindowLife = 30s;
 constexpr double kOrdersInAll = 512;  // At the whole pace.
 constexpr auto kConnectionLife = 30s;
 
@@ -34,16 +42,43 @@ bool Dispatcher::is_failing() const {
   return last_failed_ > lately && last_done_ < lately;
 }
 
-bool Dispatcher::has_room(const RecorderId& recorder, size_t batch) const {
-  const auto found = loads_.find(recorder);
-  if (found == loads_.end()) return true;
+Dispatcher::Load Dispatcher::load_of(const RecorderId& recorder) const {
   Load total;
-  for (const auto& [other, load] : found->second) {
+  const auto found = loads_.find(recorder);
+  if (found == loads_.end()) return total;
+  for (const auto& [batch, load] : found->second) {
     total.orders += load.orders;
     total.bytes += load.bytes;
   }
+  return total;
+}
+
+uint64_t Dispatcher::window_of(const RecorderId& recorder) const {
+  const auto found = windows_.find(recorder);
+  const bool is_known =
+      found != windows_.end() && host_.loop.now() < found->second.changed + kWindowLife;
+  return kLeastWindow + (is_known ? found->second.bytes : 0);
+}
+
+bool Dispatcher::has_room(const RecorderId& recorder, size_t batch) const {
+  const Load total = load_of(recorder);
   return total.orders < kOrdersAtOnce &&
-         (total.bytes < kBytesAtOnce || found->second.contains(batch));
+         (total.bytes < window_of(recorder) || loads_.at(recorder).contains(batch));
+}
+
+void Dispatcher::fit_window(const RecorderId& recorder, const std::string& zone, uint64_t bytes,
+                            os::Duration took) {
+  const os::Time now = host_.loop.now();
+  std::erase_if(windows_, [&](const auto& any) { return now >= any.second.changed + kWindowLife; });
+  const bool was_in_use = 2 * load_of(recorder).bytes >= window_of(recorder);
+  Window& window = windows_[recorder];
+  window.changed = now;
+  const double rate =
+      static_cast<double>(bytes) / std::chrono::duration<double>(took + 1ms).count();
+  const double best = window.best_rates[zone] = std::max(window.best_rates[zone], rate);
+  if (rate >= kRateToGrow * best && was_in_use)
+    window.bytes = std::min(window.bytes + bytes, kMostWindow - kLeastWindow);
+  if (rate < kRateToShrink * best) window.bytes -= std::min(window.bytes, bytes / 2);
 }
 
 // An order that outlasts this is made again, and carries on from what has already arrived.
@@ -51,26 +86,30 @@ os::Duration Dispatcher::time_for(const Burden& burden) {
   return 5s + 1ms * (burden.bytes / (4 * limits::kKiB));
 }
 
-std::set<RecorderId> Dispatcher::take_on(const Burden& burden) {
+Dispatcher::Ends Dispatcher::take_on(const Burden& burden) {
   const os::Time now = host_.loop.now();
   if (connections_.is_full(now))
     std::erase_if(connected_until_, [&](const auto& any) { return any.second <= now; });
   if (std::exchange(connected_until_[burden.actor->id], now + kConnectionLife) <= now)
     connections_.spend(now, 1);
   ++running_;
-  std::set<RecorderId> recorders{burden.actor->id, burden.target->id};
-  for (const RecorderId& recorder : recorders) {
+  Ends ends{{burden.actor->id, burden.target->info.zone()},
+            {burden.target->id, burden.actor->info.zone()}};
+  for (const auto& [recorder, zone] : ends) {
     Load& load = loads_[recorder][burden.batch];
     ++load.orders;
     load.bytes = std::max(load.bytes, burden.bytes);
   }
-  return recorders;
+  return ends;
 }
 
-os::Task<os::Outcome<>> Dispatcher::see_through(std::set<RecorderId> recorders, size_t batch,
-                                                os::Task<> order) {
-  const os::Outcome<> outcome = co_await os::attempt(std::move(order));
-  for (const RecorderId& recorder : recorders) {
+os::Task<os::Outcome<>> Dispatcher::see_through(Ends ends, size_t batch, os::Task<uint64_t> order) {
+  const os::Time began = host_.loop.now();
+  os::Outcome<uint64_t> outcome = co_await os::attempt(std::move(order));
+  for (const auto& [recorder, zone] : ends) {
+    if (!outcome) windows_.erase(recorder);
+    if (outcome && *outcome >= kBytesWorthTiming)
+      fit_window(recorder, zone, *outcome, host_.loop.now() - began);
     std::map<size_t, Load>& batches = loads_.at(recorder);
     if (--batches.at(batch).orders == 0) batches.erase(batch);
     if (batches.empty()) loads_.erase(recorder);
@@ -82,7 +121,8 @@ os::Task<os::Outcome<>> Dispatcher::see_through(std::set<RecorderId> recorders, 
     next_complaint_ = host_.loop.now() + 1s;
     log::warning("repair failed", "error", outcome.error().what(), "so_far", failed_);
   }
-  co_return outcome;
+  if (!outcome) co_return outcome.error();
+  co_return std::monostate();
 }
 
 void Retry::after_failure(os::Host& host) {

@@ -20,6 +20,7 @@ struct Burden {
 
 // Gives repair orders, and keeps their budget (rule 40): so much at a time for each recorder, so
 // that F8 stays fast, and so many in all and new connections a second, so that this gateway does.
+// A recorder is given more bytes at a time for as long as that makes its orders little slower.
 class Dispatcher {
  public:
   explicit Dispatcher(os::Host& host);
@@ -34,7 +35,7 @@ class Dispatcher {
   os::Task<os::Outcome<>> give(const Burden& burden, const Request& order) {
     const os::Address& to = burden.actor->info.address();
     return see_through(take_on(burden), burden.batch,
-                       without_reply(protocol::call(host_, to, order, time_for(burden))));
+                       bytes_sent_by(protocol::call(host_, to, order, time_for(burden))));
   }
 
   uint64_t done() const { return done_; }
@@ -48,18 +49,32 @@ class Dispatcher {
     uint64_t bytes = 0;  // Of the largest.
   };
 
+  struct Window {
+    uint64_t bytes = 0;                        // Beyond the least.
+    std::map<std::string, double> best_rates;  // Of one order, by the zone at its other end.
+    os::Time changed;
+  };
+  // The recorders of an order, each with the other's zone.
+  using Ends = std::map<RecorderId, std::string>;
+
   template <typename Reply>
-  static os::Task<> without_reply(os::Task<Reply> call) {
-    co_await call;
+  static os::Task<uint64_t> bytes_sent_by(os::Task<Reply> call) {
+    const Reply reply = co_await call;
+    if constexpr (requires { reply.sent_bytes(); }) co_return reply.sent_bytes();
+    co_return 0;
   }
+  Load load_of(const RecorderId& recorder) const;
+  uint64_t window_of(const RecorderId& recorder) const;
+  void fit_window(const RecorderId& recorder, const std::string& zone, uint64_t bytes,
+                  os::Duration took);
   bool has_room(const RecorderId& recorder, size_t batch) const;
   static os::Duration time_for(const Burden& burden);
-  std::set<RecorderId> take_on(const Burden& burden);
-  os::Task<os::Outcome<>> see_through(std::set<RecorderId> recorders, size_t batch,
-                                      os::Task<> order);
+  Ends take_on(const Burden& burden);
+  os::Task<os::Outcome<>> see_through(Ends ends, size_t batch, os::Task<uint64_t> order);
 
   os::Host& host_;
   std::map<RecorderId, std::map<size_t, Load>> loads_;  // By batch.
+  std::map<RecorderId, Window> windows_;
   unsigned running_ = 0;
   std::map<RecorderId, os::Time> connected_until_;
   os::Allowance connections_;

@@ -57,6 +57,37 @@ TEST_F(RepairerTest, TwoGatewaysRepairEachMarkOnceAndDropTheSpareLater) {
             0);
 }
 
+TEST_F(RepairerTest, AFarSiteIsFilledAtHalfItsLinksSpeedOrMore) {
+  constexpr size_t kMarks = 12;
+  constexpr int kObjects = 80;
+  constexpr size_t kObjectBytes = 250'000;
+  constexpr uint64_t kLargeBudget = 2'000'000'000;
+  universe.wires.sites = {{"d", "far"}, {"e", "far"}, {"f", "far"}};
+  for (const char* name : {"a", "b", "c"}) start_recorder(name, "near", kLargeBudget);
+  for (const char* name : {"d", "e", "f"}) start_recorder(name, "far", kLargeBudget);
+  universe.run_for(kGrace);
+  std::vector<std::string> marks;
+  while (marks.size() < kMarks) {
+    protocol::Keep keep = keep_of_new_mark();
+    while (keep.objects_size() < kObjects) {
+      const format::Object object(user.host().random.bytes(16) + Bytes(kObjectBytes, '.'));
+      keep.add_objects(object.content());
+      *keep.mutable_hold()->add_pieces() = format::pack(format::Piece::LOG, {}, {object}).piece;
+    }
+    for (const char* name : {"a", "b", "c"})
+      ASSERT_EQ(ask(keep, name)->answer(), protocol::Keep::Reply::HELD);
+    marks.push_back(to_hex(keep.hold().mark().id()));
+  }
+  const uint64_t& crossed = universe.wires.bytes_between_sites;
+  const uint64_t all = kMarks * kObjects * kObjectBytes;
+  universe.run_until([&] { return crossed > all / 50; }, 2 * kGrace);
+  const os::Time began = universe.now();
+  universe.run_until([&] { return crossed > all * 49 / 50; }, 1min);
+  EXPECT_LT(universe.now() - began, 2 * universe.wires.far_link.time_per_byte * all);
+  universe.run_for(5s);
+  for (const std::string& mark : marks) EXPECT_EQ(holders_of(mark).size(), 4);
+}
+
 TEST_F(RepairerTest, ARepairGoesElsewhereIfItsTargetCannotBeReached) {
   const std::string mark = save_mark({"a", "b"});
   for (const char* source : {"a", "b"}) {

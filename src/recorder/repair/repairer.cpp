@@ -115,18 +115,22 @@ Repairer::Repairer(os::Host& host, Store& store, const protocol::RecorderInfo& s
 
 os::Task<protocol::CopyHolds::Reply> Repairer::copy_holds(protocol::CopyHolds order) {
   std::optional<Error> no_room;  // For one hold. The next may be smaller.
+  protocol::CopyHolds::Reply reply;
   for (const HoldId& id : to_ids<HoldId>(order.holds())) {
-    os::Task<> copying = copy_hold(id, order);
-    const os::Outcome<> copied = co_await os::attempt(holds_turnstile_.pass(std::move(copying)));
-    if (copied) continue;
+    os::Task<uint64_t> copying = copy_hold(id, order);
+    os::Outcome<uint64_t> copied = co_await os::attempt(holds_turnstile_.pass(std::move(copying)));
+    if (copied) {
+      reply.set_sent_bytes(reply.sent_bytes() + *copied);
+      continue;
+    }
     if (copied.error().cause() != Cause::kDiskFull) throw Error(copied.error());
     no_room = copied.error();
   }
   if (no_room) throw Error(*no_room);
-  co_return protocol::CopyHolds::Reply();
+  co_return reply;
 }
 
-os::Task<> Repairer::copy_hold(HoldId id, const protocol::CopyHolds& order) {
+os::Task<uint64_t> Repairer::copy_hold(HoldId id, const protocol::CopyHolds& order) {
   const os::Address& to = order.to().address();
   const Copy* copy = store_.holds.find(id);
   if (copy == nullptr || copy->reserved()) {
@@ -143,8 +147,12 @@ os::Task<> Repairer::copy_hold(HoldId id, const protocol::CopyHolds& order) {
   if (is_light(own)) co_await attach(own, request);
   Keep::Reply reply = co_await protocol::call(host_, to, request, kPeerTimeout);
   request.clear_objects();
-  if (!is_light(missing_in(reply)))
-    reply = co_await heavy_turnstile_.pass(deliver_if_heavy(to, request));
+  uint64_t bytes = bytes_of(missing_in(reply));
+  if (bytes > kLightBytes && heavy_turnstile_.running() < kHeavyHoldsAtOnce) {
+    reply = co_await heavy_turnstile_.pass(object_sender_.deliver(to, request));
+  } else if (bytes > kLightBytes) {
+    reply = co_await heavy_turnstile_.pass(deliver_if_heavy(to, request, bytes));
+  }
   if (!reply.missing().empty() && is_light(missing_in(reply))) {
     co_await attach(missing_in(reply), request);
     reply = co_await object_sender_.deliver(to, request);
@@ -157,12 +165,15 @@ os::Task<> Repairer::copy_hold(HoldId id, const protocol::CopyHolds& order) {
   }
   starts_.follow(request.hold(), to);
   ++copied_holds_;
+  co_return bytes;
 }
 
 // While it waited for its turn, another hold may have brought most of its objects.
-os::Task<Keep::Reply> Repairer::deliver_if_heavy(os::Address to, const Keep& request) {
+os::Task<Keep::Reply> Repairer::deliver_if_heavy(os::Address to, const Keep& request,
+                                                 uint64_t& bytes) {
   Keep::Reply reply = co_await protocol::call(host_, to, request, kPeerTimeout);
-  if (!is_light(missing_in(reply))) reply = co_await object_sender_.deliver(to, request);
+  bytes = bytes_of(missing_in(reply));
+  if (bytes > kLightBytes) reply = co_await object_sender_.deliver(to, request);
   co_return reply;
 }
 
@@ -173,12 +184,16 @@ os::Task<> Repairer::attach(std::vector<ObjectId> ids, Keep& request) {
   }
 }
 
-bool Repairer::is_light(const std::vector<ObjectId>& ids) const {
+uint64_t Repairer::bytes_of(const std::vector<ObjectId>& ids) const {
   uint64_t bytes = 0;
   for (const ObjectId& id : ids) {
     if (const StoredObject* object = store_.objects.find(id)) bytes += object->footprint();
   }
-  return bytes <= kLightBytes;
+  return bytes;
+}
+
+bool Repairer::is_light(const std::vector<ObjectId>& ids) const {
+  return bytes_of(ids) <= kLightBytes;
 }
 
 os::Task<protocol::CopySession::Reply> Repairer::copy_session(protocol::CopySession order) {

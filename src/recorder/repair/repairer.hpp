@@ -28,9 +28,12 @@ class Repairer {
   uint64_t copied_holds() const { return copied_holds_; }
 
  private:
-  os::Task<> copy_hold(HoldId id, const protocol::CopyHolds& order);
-  os::Task<protocol::Keep::Reply> deliver_if_heavy(os::Address to, const protocol::Keep& request);
+  // Returns how many bytes the target lacked.
+  os::Task<uint64_t> copy_hold(HoldId id, const protocol::CopyHolds& order);
+  os::Task<protocol::Keep::Reply> deliver_if_heavy(os::Address to, const protocol::Keep& request,
+                                                   uint64_t& bytes);
   os::Task<> attach(std::vector<ObjectId> ids, protocol::Keep& request);
+  uint64_t bytes_of(const std::vector<ObjectId>& ids) const;
   bool is_light(const std::vector<ObjectId>& ids) const;
   os::Task<protocol::ListPieces::Reply> list_for(os::Address to, SessionId id, StepRange steps);
   os::Task<> copy_history(protocol::CopySession order);
