@@ -72,15 +72,19 @@ double Candidates::part_sent() const {
   return std::reduce(parts.begin(), parts.end()) / copies_;
 }
 
+int Candidates::losses_in(const std::string& zone) const {
+  return static_cast<int>(std::ranges::count_if(candidates_, [&](const Candidate& candidate) {
+    return candidate.info.zone() == zone &&
+           (candidate.state == State::kStalled || candidate.state == State::kFailed);
+  }));
+}
+
 size_t Candidates::zones_needed() const {
+  if (settles_for_two_zones_) return std::min<size_t>(copies_, fewest_zones());
   Spread reachable = spread({State::kHeld, State::kAsked});
-  std::map<std::string, int> losses;
   for (const Candidate& candidate : candidates_) {
-    if (candidate.state == State::kStalled || candidate.state == State::kFailed)
-      ++losses[candidate.info.zone()];
-  }
-  for (const Candidate& candidate : candidates_) {
-    if (candidate.state == State::kUntried && losses[candidate.info.zone()] < kLossesThatEndAZone)
+    if (candidate.state == State::kUntried &&
+        losses_in(candidate.info.zone()) < kLossesThatEndAZone)
       add_to(reachable, candidate);
   }
   return std::min<size_t>(copies_, std::max(fewest_zones(), reachable.zones()));
@@ -101,16 +105,20 @@ size_t Candidates::fewest_zones() const {
 
 Candidate* Candidates::best_addition(const Spread& covered) {
   const bool needs_zone = covered.zones() < zones_needed();
+  Candidate* in_doubted_zone = nullptr;
   Candidate* fallback = nullptr;
   for (Candidate& candidate : candidates_) {
     if (candidate.state != State::kUntried || covered.has_machine(candidate.machine()) ||
         covered.has_machine(candidate.info))
       continue;
-    if (!needs_zone || !covered.has_zone(candidate.info)) return &candidate;
+    if (!needs_zone || !covered.has_zone(candidate.info)) {
+      if (!settles_for_two_zones_ || losses_in(candidate.info.zone()) == 0) return &candidate;
+      if (in_doubted_zone == nullptr) in_doubted_zone = &candidate;
+    }
     const bool may_help = covered.machines() < copies_ || candidate.is_unknown();
     if (fallback == nullptr && may_help) fallback = &candidate;
   }
-  return fallback;
+  return in_doubted_zone != nullptr ? in_doubted_zone : fallback;
 }
 
 }  // namespace tickrec::protocol

@@ -41,6 +41,9 @@ class Candidates {
   void drop_moved();
   void learn_of_zone(const std::string& zone) { zones_.names.insert(zone); }
   void learn_zones(const Place::Reply& placement) { zones_.learn(placement); }
+  // For zones that are far apart. A spare in a third would need a base sent across, and a site that
+  // is lost is silent, so that takes a second or more. Repair adds the third later.
+  void settle_for_two_zones() { settles_for_two_zones_ = true; }
   const std::deque<Candidate>& all() const { return candidates_; }
   std::deque<Candidate>& all() { return candidates_; }
 
@@ -57,9 +60,11 @@ class Candidates {
 
  private:
   size_t fewest_zones() const;
+  int losses_in(const std::string& zone) const;
 
   unsigned copies_;
   KnownZones zones_;
+  bool settles_for_two_zones_ = false;
   std::deque<Candidate> candidates_;
 };
 

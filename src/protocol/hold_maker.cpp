@@ -66,6 +66,7 @@ class Round {
   // Asks whoever is due. Gives the time at which to call it again, or nothing if the round is over.
   std::optional<os::Time> advance() {
     const os::Time now = host_.loop.now();
+    if (object_sender_.pacer().has_far_peer()) candidates_.settle_for_two_zones();
     if (decided_ || candidates_.suffice({State::kHeld}) || now >= deadline_) return std::nullopt;
     os::Time next = deadline_;
     for (Candidate& candidate : candidates_.all())

@@ -71,6 +71,10 @@ bool Pacer::is_far(const os::Address& to) const {
   return peer != peers_.end() && peer->second.is_timed && peer->second.round_trip > kFar;
 }
 
+bool Pacer::has_far_peer() const {
+  return std::ranges::any_of(peers_, [this](const auto& peer) { return is_far(peer.first); });
+}
+
 size_t Pacer::window_to(const os::Address& to) const {
   const bool is_wide = has_near_peer_ && !link_is_narrow();
   return peers_.at(to).window.value_or(is_wide ? kFirstWideWindow : kNarrowBytes);

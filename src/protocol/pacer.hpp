@@ -75,6 +75,7 @@ class Pacer {
   size_t turn_bytes(Urgency urgency = Urgency::kHistory) const;
   size_t message_bytes(const os::Address& to, Urgency urgency) const;
   bool is_far(const os::Address& to) const;
+  bool has_far_peer() const;
 
   struct Company {
     unsigned lane;

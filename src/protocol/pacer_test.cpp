@@ -106,6 +106,32 @@ TEST_F(PacerTest, OnlyMuchOnASlowLinkIsWorthBorrowing) {
   EXPECT_FALSE(pacer.is_slow_for(100'000));
 }
 
+TEST_F(PacerTest, AFarPeersWindowFitsItsPathAndSaysNothingOfThisLink) {
+  pacer.note_round_trip("near", 1ms);
+  const size_t near_bytes = pacer.turn_bytes();
+  for (const char* far : {"a", "b"}) {
+    pacer.note_round_trip(far, 80ms);
+    for (const size_t bytes_per_ms : {50'000, 5'000, 50'000}) {
+      const auto window = [&] {
+        return Pacer::kMostLanes * pacer.message_bytes(far, Urgency::kHistory);
+      };
+      for (int i = 0; i < 10; ++i) {
+        const size_t own = window() / Pacer::kMostLanes;
+        const os::Duration took = std::max<os::Duration>(80ms, 1ms * (window() / bytes_per_ms));
+        pacer.measure(far, own, took, {0, window() - own});
+      }
+      EXPECT_NEAR(window(), 130 * bytes_per_ms, 2 * bytes_per_ms);
+    }
+  }
+  EXPECT_FALSE(pacer.link_is_narrow());
+  EXPECT_EQ(pacer.message_bytes("near", Urgency::kHistory), near_bytes);
+}
+
+TEST_F(PacerTest, ASlowAnswerMakesNoPeerFar) {
+  pacer.measure("busy", 0, 80ms);
+  EXPECT_FALSE(pacer.has_far_peer());
+}
+
 TEST_F(PacerTest, TellsANarrowLinkFromOneSlowRecorder) {
   pacer.measure("b", 0, 1ms);
   for (int i = 0; i < 3; ++i) pacer.measure("a", 100'000, 40ms);

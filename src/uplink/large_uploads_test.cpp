@@ -1,5 +1,6 @@
 // Rule 44: a room sends each byte of a press once, and crosses to a far site once.
 #include "format/stripes.hpp"
+#include "gateway/gateway.hpp"
 #include "protocol/bulk/bulk.pb.h"
 #include "uplink/test_rig.hpp"
 
@@ -176,6 +177,56 @@ TEST_F(TwoSites, ANarrowLinkIsFilledToo) {
   universe.wires.far_link.time_per_byte = 400ns;
   const os::Duration least = universe.wires.far_link.time_per_byte * checkpoint_bytes();
   EXPECT_LT(time_to_save_a_young_rooms_press(), least * 3 / 2);
+}
+
+struct ThreeSites : LargeUploads {
+  ThreeSites() {
+    for (int i = 0; i < 9; ++i) {
+      if (i % 3 > 0) universe.wires.sites[fmt::format("r{}", i)] = i % 3 == 1 ? "west" : "east";
+    }
+    room.step_cpu_us = 0;
+    options.gateways = recorder_options.gateways = {"gateway:1"};
+    gateway.start<gateway::Gateway>(gateway.host(), gateway::GatewayOptions{.listen = "gateway:1"},
+                                    gateway.gatekeeper());
+    start(9);
+    kill_uplink();
+    universe.run_for(20s);
+    start_uplink();
+    play(20s);
+    on_request = [this](const sim::Wires::Request& request) {
+      const auto keep = protocol::request_in<protocol::Keep>(request.payload);
+      if (keep && site_of(request.to) == "east") asked_in_the_east.insert(request.to);
+    };
+  }
+
+  std::string site_of(const os::Address& recorder) const {
+    const auto found = universe.wires.sites.find(machine_of(recorder));
+    return found == universe.wires.sites.end() ? "home" : found->second;
+  }
+  std::set<std::string> sites_that_save_a_press() {
+    asked_in_the_east.clear();
+    const MarkId mark = press();
+    std::set<std::string> sites;
+    for (const os::Address& holder : answer_to(mark, 5s).holders) sites.insert(site_of(holder));
+    expect_saved(mark);
+    return sites;
+  }
+
+  sim::Process gateway{universe, "gateway"};
+  std::set<os::Address> asked_in_the_east;
+};
+
+TEST_F(ThreeSites, APressWaitsForALostOneOnlyOnce) {
+  EXPECT_THAT(sites_that_save_a_press(), testing::ElementsAre("east", "home", "west"));
+  play(30s);
+  for (const auto& [machine, site] : universe.wires.sites) {
+    if (site == "east") universe.wires.isolate(machine);
+  }
+  EXPECT_THAT(sites_that_save_a_press(), testing::ElementsAre("home", "west"));
+  EXPECT_EQ(asked_in_the_east.size(), 1);
+  play(2min);
+  EXPECT_THAT(sites_that_save_a_press(), testing::ElementsAre("home", "west"));
+  EXPECT_THAT(asked_in_the_east, testing::IsEmpty());
 }
 
 }  // namespace
