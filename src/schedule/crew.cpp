@@ -84,7 +84,10 @@ os::Task<> Crew::deal(const Errands& errands, size_t place) {
   const auto some_workers = [this] {
     return most_promising(workers_, kWorkersToChooseFrom, host_.random);
   };
-  const WorkerChoice choice{.workers = some_workers, .timeout = kTimeout, .waits = false};
+  const WorkerChoice choice{.workers = some_workers,
+                            .timeout = kTimeout,
+                            .waits = false,
+                            .avoided_machines = options_.avoided_machines};
   auto dealing = scheduler_.deal(query, in_one_piece(query), choice);
   const Dealt dealt = co_await dealing;
   if (!dealt.whole) fail(Cause::kUnavailable, "a worker gave no answer");

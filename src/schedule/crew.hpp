@@ -15,6 +15,7 @@ class Crew {
     Urgency urgency = protocol::Query::BATCH;
     size_t most_at_once = SIZE_MAX;
     std::function<bool(const WorkerLoad&)> is_able;
+    std::set<std::string> avoided_machines;  // As WorkerChoice has them.
   };
   struct Errands {
     std::vector<os::Duration> work;  // About how much processor time each needs.

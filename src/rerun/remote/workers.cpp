@@ -141,40 +141,22 @@ std::optional<Summary> Workers::run_in_segments(ClusterRecording& recording, con
 }
 
 std::optional<Summary> Workers::run_spread(ClusterRecording& recording, Trial proof) {
+  schedule::Crew crew(real_.host(), settings_,
+                      {.most_at_once = options_.most_pieces,
+                       .is_able = std::not_fn(gives_older_verdicts),
+                       .avoided_machines = choice_.avoided_machines});
   size_t slots = 0;
   for (const WorkerLoad& worker : listed_) slots += worker.slots();
-  slots = std::min(slots, options_.most_pieces);
-  if (slots < 2) return std::nullopt;
-  // The shares come much later, and should not all look at the same workers.
-  choice_.probed.clear();
-  choice_.workers = [this] {
-    std::ranges::shuffle(listed_, real_.host().random);
-    return listed_;
-  };
-  TrialRequest request = request_for(recording, proof);
+  if (std::min(slots, options_.most_pieces) < 2) return std::nullopt;
+  if (proof.prove) real_.run(crew.gather());
   const os::Duration opening = time_to_open(recording, proof.steps) +
                                kTimeToLinkByte * (proof.patched ? proof.patched->size() : 0);
-  const auto play = [&](const std::vector<Elsewhere::Share>& wanted) {
-    std::vector<Share> shares;
-    for (const auto& [share, steps] : wanted) {
-      request.set_share(share);
-      shares.push_back({request, opening + recording.time_to_play(steps)});
-    }
-    std::vector<Bytes> answers;
-    try {
-      for (const TrialResult& result : real_.run(ask_all(std::move(shares), proof, slots)))
-        answers.push_back(result.share());
-    } catch (const Error& error) {
-      if (!schedule::is_workers_own(error)) throw;
-      if (proof.announce)
-        proof.announce(
-            fmt::format("Some plays are played here, since {}.", printable(error.what())));
-    }
-    return answers;
+  const auto play = [&](const std::vector<Elsewhere::Share>& shares) {
+    return play_shares(crew, recording, proof, shares, opening);
   };
   const os::Duration time_for_a_share = std::max(kTimeForAShare, kPlayForEachOpening * opening);
-  proof.elsewhere = {slots, std::max<uint64_t>(time_for_a_share / recording.time_to_play(1), 1),
-                     play};
+  proof.elsewhere = {crew.slots(),
+                     std::max<uint64_t>(time_for_a_share / recording.time_to_play(1), 1), play};
   const auto workers = interval_workers(settings_, recording, proof, protocol::Query::PERSON);
   workers->query.set_is_cold(options_.is_cold);
   workers->most_plays = options_.most_pieces;
@@ -187,30 +169,42 @@ Summary Workers::run_whole(ClusterRecording& recording, const Trial& trial) {
   const int plays = trial.prove ? kPlaysInAProof : trial.patched ? 2 : 1;
   const os::Duration work =
       time_to_open(recording, trial.steps) + plays * recording.time_to_play(trial.steps.count());
-  return summary_in(real_.run(ask({request_for(recording, trial), work}, trial)));
-}
-
-os::Task<std::vector<TrialResult>> Workers::ask_all(std::vector<Share> shares, const Trial& trial,
-                                                    size_t most_at_once) {
-  os::Group<size_t, TrialResult> asked(real_.loop());
-  std::vector<TrialResult> results(shares.size());
-  for (size_t next = 0;;) {
-    for (; next < shares.size() && asked.pending() < most_at_once; ++next)
-      asked.add(next, ask(std::move(shares[next]), trial));
-    auto finished = co_await asked.next();
-    if (!finished) co_return results;
-    results[finished->key] = std::move(*finished->outcome);
-  }
-}
-
-os::Task<TrialResult> Workers::ask(Share share, const Trial& trial) {
-  protocol::Query query = query_for(share.request, trial, settings_.credentials.token);
-  query.set_work_ms(std::clamp<int64_t>(share.work / 1ms, 1, UINT32_MAX));
+  protocol::Query query =
+      query_for(request_for(recording, trial), trial, settings_.credentials.token);
+  query.set_work_ms(std::clamp<int64_t>(work / 1ms, 1, UINT32_MAX));
   query.set_is_cold(options_.is_cold);
   if (trial.prove) query.set_urgency(protocol::Query::BATCH);
-  auto dealing = scheduler_.deal(query, schedule::in_one_piece(query), choice_);
-  const schedule::Dealt dealt = co_await dealing;
-  co_return note_whole(dealt, trial.steps);
+  const schedule::Dealt dealt =
+      real_.run(scheduler_.deal(query, schedule::in_one_piece(query), choice_));
+  return summary_in(note_whole(dealt, trial.steps));
+}
+
+std::vector<Bytes> Workers::play_shares(schedule::Crew& crew, const ClusterRecording& recording,
+                                        const Trial& proof,
+                                        const std::vector<Elsewhere::Share>& shares,
+                                        os::Duration opening) {
+  std::vector<Bytes> answers(shares.size());
+  schedule::Crew::Errands errands;
+  for (const Elsewhere::Share& share : shares)
+    errands.work.push_back(opening + recording.time_to_play(share.steps));
+  errands.query = [&, request = request_for(recording, proof)](size_t place) mutable {
+    request.set_share(shares[place].request);
+    protocol::Query query = query_for(request, proof, settings_.credentials.token);
+    query.set_is_cold(options_.is_cold);
+    return query;
+  };
+  errands.take = [&](size_t place, const schedule::Dealt& dealt) {
+    answers[place] = note_whole(dealt, proof.steps).share();
+  };
+  const std::map<size_t, Error> failed = real_.run(crew.run(std::move(errands)));
+  for (const auto& [place, error] : failed) {
+    if (!schedule::is_workers_own(error)) throw Error(error);
+  }
+  if (!failed.empty() && proof.announce) {
+    proof.announce(fmt::format("Some plays are played here, since {}.",
+                               printable(failed.begin()->second.what())));
+  }
+  return answers;
 }
 
 TrialResult Workers::note_whole(const schedule::Dealt& dealt, StepRange steps) {

@@ -4,7 +4,7 @@
 #include "rerun/remote/play_account.hpp"
 #include "rerun/remote/summary.hpp"
 #include "rerun/remote/trial_request.hpp"
-#include "schedule/scheduler.hpp"
+#include "schedule/crew.hpp"
 
 namespace tickrec::rerun {
 
@@ -32,20 +32,15 @@ class Workers {
   const std::string& trouble() const { return trouble_; }
 
  private:
-  struct Share {
-    TrialRequest request;
-    os::Duration work;
-  };
-
   os::Task<> find_and_probe();
   void leave_out_busy_machines(const ClusterRecording& recording);
   std::optional<Summary> run_in_segments(ClusterRecording& recording, const Trial& trial);
   std::optional<Summary> run_spread(ClusterRecording& recording, Trial proof);
   Summary run_whole(ClusterRecording& recording, const Trial& trial);
-  // Their results, in order.
-  os::Task<std::vector<TrialResult>> ask_all(std::vector<Share> shares, const Trial& trial,
-                                             size_t most_at_once);
-  os::Task<TrialResult> ask(Share share, const Trial& trial);
+  // As Elsewhere::play. Each first takes `opening`.
+  std::vector<Bytes> play_shares(schedule::Crew& crew, const ClusterRecording& recording,
+                                 const Trial& proof, const std::vector<Elsewhere::Share>& shares,
+                                 os::Duration opening);
   // The result of a whole answer.
   TrialResult note_whole(const schedule::Dealt& dealt, StepRange steps);
 

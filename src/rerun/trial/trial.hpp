@@ -24,7 +24,7 @@ struct Elsewhere {
 
   size_t slots = 0;  // How many shares they can play at once. Zero if there are none.
   uint64_t steps_in_a_share = UINT64_MAX;  // About the most, so that others get their turns.
-  // Their answers, in order. None if they could not be had: the proof then plays those itself.
+  // Their answers, in order. One that could not be had is empty, and the proof plays that itself.
   std::function<std::vector<Bytes>(const std::vector<Share>&)> play;
 };
 
