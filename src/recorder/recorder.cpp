@@ -523,6 +523,7 @@ class Recorder::Service {
     for (;;) {
       co_await store_->verify(store_->holds.of_mark(mark));
       protocol::ListHolds::Reply reply = list_holds(*store_, mark, host_.loop.now());
+      if (request.arriving_splits_will_do()) add_arriving_splits(*store_, mark, reply);
       if (auto vouch = member_->vouch_for(mark)) *reply.mutable_vouch() = std::move(*vouch);
       const auto awaited =
           request.wait_for_splits() ? format::Hold::SPLITS : format::Hold::SHORTCUT;

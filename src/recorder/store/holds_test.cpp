@@ -81,6 +81,32 @@ TEST_F(Holding, AShortcutIsNamedWhileItArrivesButIsNoHold) {
   EXPECT_EQ(listed->outcome->arriving().SerializeAsString(), hold.pieces(0).SerializeAsString());
 }
 
+TEST_F(Holding, SplitPointsThatAreArrivingAreListedOnlyForThoseWhoAsk) {
+  const Keep window = held_on(machine);
+  protocol::ListHolds question;
+  question.set_mark(window.hold().mark().id());
+  question.set_shortcut_wait_ms(900);
+  question.set_wait_for_splits(true);
+  os::Group<bool, protocol::ListHolds::Reply> waiting(client.host().loop);
+  for (const bool asks : {false, true}) {
+    question.set_arriving_splits_will_do(asks);
+    waiting.add(asks, protocol::call(client.host(), machine.address(), question, 1min));
+  }
+  universe.run_for(300ms);
+
+  Keep points = window;
+  format::Hold& hold = *points.mutable_hold();
+  hold.set_id(client.host().random.id<HoldId>().bytes());
+  hold.set_purpose(format::Hold::SPLITS);
+  hold.clear_pieces();
+  *hold.add_pieces() = piece(Piece::SHORTCUT, 5, 5, 10'000, 4);
+  ASSERT_EQ(ask(machine, points).answer(), Keep::Reply::MISSING);
+  auto early = client.run(waiting.next(client.host().loop.now() + 100ms));
+  ASSERT_TRUE(early && early->key);
+  EXPECT_EQ(early->outcome->holds_size(), 2);
+  EXPECT_EQ(client.run(waiting.next())->outcome->holds_size(), 1);
+}
+
 TEST_F(Holding, OfAllReservationsOnlyTheShortcutIsNamed) {
   using format::Hold;
   const Keep window = held_on(machine);

@@ -101,6 +101,14 @@ bool rests_on_untried_recipe(const Store& store, const SessionId& id) {
          rests_on_recipe(store, id, {Step(), Step()});
 }
 
+void add_arriving_splits(const Store& store, const MarkId& mark,
+                         protocol::ListHolds::Reply& reply) {
+  for (const HoldId& id : store.holds.of_mark(mark)) {
+    const Copy& copy = *store.holds.find(id);
+    if (copy.reserved() && copy.purpose == format::Hold::SPLITS) *reply.add_holds() = copy.hold();
+  }
+}
+
 protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os::Time now) {
   protocol::ListHolds::Reply reply;
   reply.set_settled(true);

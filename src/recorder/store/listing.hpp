@@ -17,6 +17,8 @@ bool rests_on_recipe(const Store& store, const SessionId& id, StepRange steps);
 bool rests_on_untried_recipe(const Store& store, const SessionId& id);
 // The copies should have been through Store::verify.
 protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os::Time now);
+// For ListHolds::arriving_splits_will_do.
+void add_arriving_splits(const Store& store, const MarkId& mark, protocol::ListHolds::Reply& reply);
 protocol::ListHolds::Reply compressed(const protocol::ListHolds::Reply& reply);
 
 protocol::HoldEntry describe(const Copy& copy, os::Time now);

@@ -29,8 +29,10 @@ constexpr os::Duration kShortestPoll = std::chrono::milliseconds(20);
 
 using FoundSplits = std::optional<std::pair<os::Address, format::Hold>>;
 
-os::Task<FoundSplits> await_splits_at(os::Host& host, os::Address holder, MarkId mark) {
+os::Task<FoundSplits> await_splits_at(os::Host& host, os::Address holder, MarkId mark,
+                                      bool arriving_will_do) {
   protocol::ListHolds question;
+  question.set_arriving_splits_will_do(arriving_will_do);
   question.set_mark(mark.bytes());
   question.set_even_if_unsure(true);
   question.set_wait_for_splits(true);
@@ -48,7 +50,8 @@ os::Task<FoundSplits> await_splits_at(os::Host& host, os::Address holder, MarkId
 os::Task<FoundSplits> await_splits(os::Host& host, std::vector<os::Address> holders, MarkId mark,
                                    os::Time deadline) {
   os::Group<os::Address, FoundSplits> calls(host.loop);
-  for (const os::Address& holder : holders) calls.add(holder, await_splits_at(host, holder, mark));
+  for (const os::Address& holder : holders)
+    calls.add(holder, await_splits_at(host, holder, mark, deadline == os::kNever));
   while (auto listed = co_await calls.next(deadline)) {
     if (listed->outcome && *listed->outcome) co_return *listed->outcome;
   }

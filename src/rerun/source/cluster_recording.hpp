@@ -62,7 +62,8 @@ class ClusterRecording : public Recording {
   void find_holds(const protocol::DescribeMark::Reply& described,
                   const std::function<bool(const protocol::DescribeMark::Hold&)>& is_spare,
                   Gaps& gaps);
-  // Takes in the hold of late_split_points(), if it comes in time.
+  // Takes in the hold of late_split_points(), if it comes in time. With no deadline, it does so as
+  // soon as their bytes begin to arrive, which a worker then follows while it opens.
   os::Task<> receive_splits(os::Time deadline = os::kNever);
   Gaps window_gaps() const override { return window_gaps_; }
   void want_every_piece() override;
