@@ -85,7 +85,15 @@ bool Connection::is_backed_up() {
 // One retransmission is an ordinary loss. The second comes after 0.6 s.
 bool Connection::is_retransmitting() { return info_of(socket_).tcpi_retransmits >= 2; }
 
-Duration Connection::round_trip() { return std::chrono::microseconds(info_of(socket_).tcpi_rtt); }
+// glibc's tcp_info may end before tcpi_min_rtt, which Linux has had at this place since 4.6.
+Duration Connection::round_trip() {
+  constexpr size_t kLeastRoundTripAt = 148 / sizeof(uint32_t);
+  std::array<uint32_t, kLeastRoundTripAt + 1> info{};
+  socklen_t size = sizeof info;
+  ::getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, info.data(), &size);
+  const uint32_t least_us = info[kLeastRoundTripAt];
+  return std::chrono::microseconds(least_us != UINT32_MAX ? least_us : 0);
+}
 
 void Connection::break_off(const Error& error) {
   if (closed_) return;

@@ -111,6 +111,12 @@ void TcpNetwork::Peer::on_connected(const boost::system::error_code& error, Sock
   }
 }
 
+// A first packet may be held up for far longer than the next ones.
+Duration TcpNetwork::Peer::round_trip() const {
+  const Duration least = round_trip_ > Duration() ? connection_->round_trip() : Duration();
+  return least > Duration() ? least : round_trip_;
+}
+
 Task<Bytes> TcpNetwork::Peer::call(Bytes request, Duration timeout) {
   last_used_ = loop_.now();
   check_name_if_due();

@@ -23,7 +23,7 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
   Task<Bytes> call(Bytes request, Duration timeout);
 
   bool usable() const;
-  Duration round_trip() const { return round_trip_; }
+  Duration round_trip() const;
   bool answered() const { return answered_; }
   // A port on loopback may be forwarded to a server elsewhere, which hangs up on what is plain.
   bool may_want_tls() const { return plain_ && !answered_ && failure_; }

@@ -69,6 +69,13 @@ std::optional<Step> stalled_step(Recording& recording, const Trial& trial) {
   // The mark may have been widened. Only the hang's own proof can do without the original there.
   if (is_hang && trial.prove && !trial.check && trial.steps.first < marked && marked < last)
     return marked;
+  // To the recorded build it matters only if the step was saved both as it ran and as it ended. The
+  // first is a run of its own, and without one a press's re-run saves a round trip here.
+  const auto is_last_alone = [&](const format::Piece& piece) {
+    return piece.kind() == format::Piece::LOG && Step(piece.steps().first()) == last;
+  };
+  if (!trial.patched && !is_hang && std::ranges::none_of(recording.known_pieces(), is_last_alone))
+    return std::nullopt;
   if (ends_unfinished(recording, trial.steps) || (is_hang && marked == last)) return last;
   return std::nullopt;
 }
