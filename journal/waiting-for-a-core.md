@@ -68,3 +68,24 @@ A command now lists the plays that gave no piece, and a worker logs a slow openi
 | One re-run in 377 played beside its data | A holder that had yet to answer had named no machine | Its host stands for that |
 
 The third and fourth change nothing in the simulation, whose estimates are steady. Probing up to eight workers at once, while most are free, takes a window of 16 segments from 2.58 s to 2.27 at 99%.
+
+## On separate machines
+
+Single runs of `fleet.toml`, with others' work in them. The hosts differ from run to run, so only large differences count.
+
+| F8-to-rerun, s | Machines | Taken by the hosts | Median | Ordinary, 99% | The burst: median; 99% |
+|---|--:|--:|--:|--:|--:|
+| 9d6f7689, before | 100 | 1% | 0.74 | 1.54 | 1.86; 3.8 |
+| f33cefe4: offers wait, and the first play is steady | 100 | 6% | 0.97 | 1.96 | 1.97; 3.1 |
+| 47a5b94c: all of the above | 500 | 4% | 0.79 | 1.85 | 1.98; 4.9 |
+
+The last showed four more faults, and the first was of our own making.
+
+| Seen | Cause | Change |
+|---|---|---|
+| In the burst, plays waited 2 to 3 s in lines while most machines were free | A caller turns from the quickest workers once most are taken. With fresher loads, a taken one no longer seemed to be among them, so it never turned | They are told by the list. In the simulation, which now has such loads, 2.68 s at 99% becomes 2.36 |
+| A few machines with rooms played four times their share | Every caller probed the best of the others | It draws them. 2.47 by itself, and 2.22 with the last |
+| One press took 23 s | The points' holder was cut off, and so was a later play. Each point was then tried in turn, for 3 to 9 s | One lost point rules out the rest, and none is awaited for longer than the job takes |
+| A first play waited 15 to 90 ms before its fetch began, and then often opened up to eight connections to each holder | It read the last step's record by itself, from one holder. That single first packet was slow enough to make the cluster seem far away | The record is read only if the step may have hung. A round trip is the least that the kernel has seen |
+
+Later plays also start now while their points are still arriving.

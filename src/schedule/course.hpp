@@ -16,6 +16,8 @@ struct Segment {
   // What any play that is to include it takes longer to open. If that is not 0, a play goes on into
   // it only if it was meant to from its start.
   os::Duration time_to_prepare{};
+  // Its world has one copy, in the same place as that of every other such segment.
+  bool is_fragile = false;
 };
 
 // A job's segments, and what has come of them. It keeps rule 33: it is complete only once every

@@ -32,6 +32,8 @@ constexpr double kWorthALook = 0.85;
 constexpr int kDoubtOfABusyWorker = 2;
 // A play that would take so many times as long for its segment as another is withdrawn.
 constexpr double kClearlySlower = 1.5;
+// In seconds. A holder that is only busy seldom holds a play up for longer.
+constexpr double kLeastHoldUp = 1;
 // For withdrawals to leave, since the process may be about to end.
 constexpr os::Duration kTimeToSend = 1ms;
 
@@ -119,6 +121,7 @@ void Dealer::read_news(size_t play) {
   for (protocol::PlayedSegment& played : segments)
     course_.finish(place++, {std::move(played), play, hand.first()});
   if (!hand.ending()) {
+    if (waits_too_long_for_its_start(seat)) note_lost_start(hand.first());
     if (hand.is_starved()) scout_.note_share(hand.worker().address(), hand.share());
     last_response_ = std::max(last_response_, host_.loop.now() - hand.silence());
   } else if (std::exchange(seat.counted, nullptr)) {
@@ -144,10 +147,23 @@ void Dealer::read_reply(size_t play, const Query::Reply& reply) {
   if (hand.first() == 0) {
     whole_play_ = play;
   } else if (hand.state() != Progress::PLAYING) {
-    course_.distrust_start(hand.first());
+    note_lost_start(hand.first());
   } else if (hand.next() < hand.end()) {
     course_.note_failure(hand.next(), hand.first());
   }
+}
+
+void Dealer::note_lost_start(size_t place) {
+  course_.distrust_start(place);
+  has_lost_fragile_starts_ = has_lost_fragile_starts_ || course_[place].is_fragile;
+}
+
+// Waiting on costs at most as much again as playing from the first segment would have.
+bool Dealer::waits_too_long_for_its_start(const Seat& seat) const {
+  const Hand& hand = *seat.hand;
+  return seat.is_needed && hand.is_wanted() && hand.state() == Progress::OPENING &&
+         course_[hand.first()].is_fragile &&
+         hand.held_up() > std::max(kLeastHoldUp, seconds(work_of(0, course_.size())));
 }
 
 void Dealer::read_failure(const Hand& hand, const Error& error, bool is_from_worker) {
@@ -156,10 +172,12 @@ void Dealer::read_failure(const Hand& hand, const Error& error, bool is_from_wor
   const bool lacks_build = is_from_worker && error.cause() == Cause::kNotFound &&
                            query_.body().empty() && query_.params().contains("build");
   if (is_from_worker && !lacks_build && !is_workers_own(error)) {
-    if (hand.first() > 0 && error.cause() != Cause::kDenied)
-      return course_.distrust_start(hand.first());
+    if (hand.first() > 0 && error.cause() != Cause::kDenied) return note_lost_start(hand.first());
     is_refused_ = true;
   }
+  if (is_from_worker && hand.state() == Progress::OPENING && course_[hand.first()].is_fragile &&
+      hand.held_up() > kLeastHoldUp)
+    return note_lost_start(hand.first());
   if (!lacks_build && hand.next() < hand.end()) ++failures_[hand.next()];
   if (!scout_.has_ruled_any_out() || lacks_build || is_refused_) error_ = error;
   if (is_from_worker) return scout_.rule_out(worker);
@@ -257,12 +275,13 @@ Dealer::Table Dealer::table() {
   double own_cpu = 0;
   for (size_t place = 0; place < course_.size(); ++place) {
     const Segment& segment = course_[place];
-    table.legs.push_back({.work = step * static_cast<double>(segment.steps),
-                          .opening = seconds(segment.time_to_open),
-                          .preparing = seconds(segment.time_to_prepare),
-                          .can_start = course_.can_start(place),
-                          .is_finished = course_.is_finished(place),
-                          .may_hedge = query_.urgency() == Query::PERSON});
+    table.legs.push_back(
+        {.work = step * static_cast<double>(segment.steps),
+         .opening = seconds(segment.time_to_open),
+         .preparing = seconds(segment.time_to_prepare),
+         .can_start = course_.can_start(place) && !(segment.is_fragile && has_lost_fragile_starts_),
+         .is_finished = course_.is_finished(place),
+         .may_hedge = query_.urgency() == Query::PERSON});
     own_cpu += table.legs.back().work + table.legs.back().preparing;
   }
   for (Seat& seat : seats_) {
@@ -278,7 +297,9 @@ Dealer::Table Dealer::table() {
     const double opening = hand.opening(seconds(course_[hand.first()].time_to_open) + preparing);
     first.opening = std::max(first.opening, opening - preparing);
     table.cpu_left -= hand.cpu();
-    if (hand.is_wanted() && !first.can_start) hand.steer(hand.first(), {});
+    if (hand.is_wanted() &&
+        !(hand.state() == Progress::PLAYING ? course_.can_start(hand.first()) : first.can_start))
+      hand.steer(hand.first(), {});
     if (!hand.is_wanted() || hand.is_lost()) continue;
     table.runners.push_back(hand.as_runner(opening, table.legs[hand.next()],
                                            steps_between(hand.first(), hand.next()), step,

@@ -43,6 +43,8 @@ class Dealer {
 
   void read_news(size_t play);
   void read_reply(size_t play, const protocol::Query::Reply& reply);
+  void note_lost_start(size_t place);
+  bool waits_too_long_for_its_start(const Seat& seat) const;
   void read_failure(const Hand& hand, const Error& error, bool is_from_worker);
   bool has_hope() const;
 
@@ -84,6 +86,7 @@ class Dealer {
   bool has_tried_all_ = false;
   std::optional<size_t> whole_play_;
   bool awaits_starts_ = false;
+  bool has_lost_fragile_starts_ = false;  // Plays that have theirs go on.
   bool has_refreshed_ = false;
   bool is_refused_ = false;
   Error error_{Cause::kUnavailable, "no worker answered"};

@@ -1,6 +1,5 @@
 #include "schedule/scheduler.hpp"
 
-#include <cmath>
 #include <map>
 
 #include "format/object.hpp"
@@ -22,7 +21,7 @@ constexpr os::Duration kProbeTimeout = 3s;
 // wants those. A job looks further if that would gain time.
 constexpr ptrdiff_t kFirstProbes = 6;
 constexpr ptrdiff_t kQuickFirstProbes = 4;
-constexpr int kGrades = 4;  // Of a core. Finer ones would send all callers to the same few.
+constexpr double kLeastOfTheOthers = 0.4;  // Of a quick one's cores.
 // After the first answer to a probe. A worker that is slower than this would be a poor choice.
 constexpr os::Duration kLongestStraggle = 250ms;
 constexpr os::Duration kShortestStraggle = 10ms;
@@ -85,8 +84,10 @@ os::Task<std::vector<WorkerLoad>> Scheduler::probe_first(std::vector<WorkerLoad>
   // Listed jobs have long ended, so only the cores count.
   const double quick = quick_among(workers);
   std::ranges::shuffle(workers, host_.random);
+  // All callers would go to the same few if they took the best of the others.
   std::ranges::stable_sort(workers, std::greater(), [&](const WorkerLoad& worker) {
-    return cores_of(worker) >= quick ? kGrades + 1 : std::lround(cores_of(worker) * kGrades);
+    return (cores_of(worker) >= quick ? 1 : 0) +
+           (cores_of(worker) >= kLeastOfTheOthers * quick ? 1 : 0);
   });
   const auto others = std::ranges::find_if(
       workers, [&](const WorkerLoad& worker) { return cores_of(worker) < quick; });

@@ -153,7 +153,10 @@ std::vector<WorkerLoad> Scout::prospects(const std::set<os::Address>& busy, size
   const double quick = quick_among(list_);
   int taken = 0;
   for (const News& news : news_) {
-    if (cores_of(news.load) >= quick) taken += has_a_free_core(news.load) ? -1 : 1;
+    // By the list, since whatever takes a quick one's core also makes it report less.
+    const auto listed = std::ranges::find(list_, news.load.address(), &WorkerLoad::address);
+    if (listed == list_.end() || cores_of(*listed) < quick) continue;
+    taken += has_a_free_core(news.load) && cores_of(news.load) >= quick ? -1 : 1;
   }
   std::ranges::stable_sort(workers, {}, [&](const WorkerLoad& worker) {
     return std::pair((cores_of(worker) >= quick) == (taken > 0), last_asked(worker));

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <ranges>
 
 #include "plays/presses.hpp"
 #include "schedule/scheduler.hpp"
@@ -328,6 +329,26 @@ TEST_F(Dealing, APointThatCannotBeFetchedIsPlayedThrough) {
   begin();
   EXPECT_LT(finish(), 2200ms);
   EXPECT_THAT(times_played, Each(1));
+}
+
+TEST_F(Dealing, PointsWhoseOneHolderIsLostAreNotTriedOneByOne) {
+  start_several(6);
+  begin();
+  for (schedule::Segment& segment : job.segments | std::views::drop(1)) segment.is_fragile = true;
+  Window cut_off = window;
+  cut_off.wait_to_open = 20s;
+  job.play = [&](size_t first, size_t) {
+    return (first > 0 && universe.now() > began + 500ms ? cut_off : window).play_from(first);
+  };
+  universe.run_for(900ms);
+  const std::string lost = starters.at(3);
+  universe.run_for(150ms);
+  workers.at(lost)->player.spare_cores = 0;
+  universe.run_for(100ms);
+  workers.erase(lost);
+  running.erase(lost);
+  // It is missed after 1.2 s, its point is awaited for the length of a play, and one follows.
+  EXPECT_LT(finish(), 3s + 2 * window.time_to_play());
 }
 
 TEST_F(Dealing, AfterOneBadSegmentOnlyItAndTheOneBeforeArePlayedAgain) {

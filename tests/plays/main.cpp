@@ -50,7 +50,8 @@ int main(int count, char** words) {
     traffic.for_room = 120ms;
     traffic.for_holder = 25ms;
     traffic.for_fetch = 25ms;
-    traffic.waver = 0.3;
+    traffic.waver = 0.15;
+    traffic.with_few_rooms = 0.03;
     traffic.more_spare = 0.08;
     return traffic;
   };

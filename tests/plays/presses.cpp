@@ -74,6 +74,8 @@ class Fleet {
         number % kMachinesForAnIdleOne == 0 ? 0.95 : between(0.25, 0.55) + traffic_.more_spare;
     if (traffic_.for_fetch > 0s)
       worker.player.on_fetch = [this] { burden_any(traffic_.for_fetch); };
+    if (traffic_.with_few_rooms > 0 && random().chance(traffic_.with_few_rooms))
+      worker.player.spare_cores = std::max(worker.player.spare_cores, 0.7);
     worker.player.slowness = between(0.75, 1.4);
     if (traffic_.waver > 0)
       worker.waver = [this] { return 1 + between(-traffic_.waver, traffic_.waver); };

@@ -23,6 +23,7 @@ struct Traffic {
   os::Duration for_command{}, for_room{}, for_holder{}, for_fetch{};
   double commands_on_idle = 0.6;  // The part of them that run on machines with no rooms.
   double waver = 0;               // Each measure of spare cores is off by up to this part.
+  double with_few_rooms = 0;      // Of the machines. They have 0.7 of a core.
   double more_spare = 0;          // Of a core, on each machine with rooms.
   double frozen = 0.01;           // Each at some moment, for good.
 };

@@ -1,5 +1,6 @@
 #include "plays/timed_player.hpp"
 
+#include <cmath>
 #include <sstream>
 
 namespace tickrec::plays {
@@ -67,6 +68,18 @@ os::Duration TimedPlayer::network_time() const {
       time += kTimeForAPacket * tally.packets + kTimeForAHandshake * tally.first_contacts;
   }
   return time;
+}
+
+double TimedPlayer::spare_cores_now() {
+  constexpr os::Duration kMemory = 300ms;
+  if (const os::Duration passed = loop_.now() - measured_; passed >= 100ms) {
+    const double part = std::min((burden - burden_measured_) * 1.0 / passed, 1.0);
+    burden_lately_ = std::lerp(part, burden_lately_, std::exp(passed * -1.0 / kMemory));
+    measured_ = loop_.now();
+    burden_measured_ = burden;
+  }
+  return burden_lately_ > 0.3 * spare_cores ? std::max(spare_cores - burden_lately_, 0.05)
+                                            : spare_cores;
 }
 
 void TimedPlayer::share_out() {
@@ -152,9 +165,9 @@ TimedWorker::TimedWorker(sim::Universe& universe, sim::Process& process, const s
   station.serve(server);
 }
 
-protocol::WorkerLoad TimedWorker::load(schedule::Urgency urgency) const {
-  protocol::WorkerLoad load =
-      queue.load_for(urgency, told_cores.value_or(player.spare_cores) * (waver ? waver() : 1));
+protocol::WorkerLoad TimedWorker::load(schedule::Urgency urgency) {
+  protocol::WorkerLoad load = queue.load_for(
+      urgency, told_cores.value_or(player.spare_cores_now()) * (waver ? waver() : 1));
   load.set_address(machine + ":1");
   load.set_machine(machine);
   load.set_plays_segments(true);

@@ -45,6 +45,8 @@ class TimedPlayer {
   os::Duration cpu{};              // Of all its plays.
   // What programs of higher priority have needed beyond their usual work. Add to it.
   os::Duration burden{};
+  // As a worker says: less if that has lately grown much.
+  double spare_cores_now();
 
  private:
   os::Duration network_time() const;
@@ -62,13 +64,16 @@ class TimedPlayer {
   std::list<Computing> computing_;
   os::Time shared_until_;
   os::Duration network_paid_{};
+  os::Time measured_;
+  os::Duration burden_measured_{};
+  double burden_lately_ = 0;  // Of a core.
 };
 
 // A worker with nothing but the scheduler's half and such a player.
 struct TimedWorker {
   TimedWorker(sim::Universe& universe, sim::Process& process, const std::string& machine,
               unsigned slots = 2);
-  protocol::WorkerLoad load(schedule::Urgency urgency) const;
+  protocol::WorkerLoad load(schedule::Urgency urgency);
 
   const std::string machine;
   TimedPlayer player;

@@ -53,6 +53,8 @@ schedule::Job WindowJob::job() const {
   for (size_t end = 1; end < bounds_.size(); ++end)
     job.segments.push_back(
         {bounds_[end] - bounds_[end - 1], false, end == 1 ? opening : later_opening});
+  for (size_t place = 1; place < job.segments.size(); ++place)
+    job.segments[place].is_fragile = is_a_split_point(bounds_[place]);
   for (const size_t start : starts()) job.segments[start].can_start = true;
   if (!recording_.late_split_points().empty() && job.segments.size() > 1)
     job.later_starts = [this] { return await_starts(); };
@@ -70,6 +72,13 @@ schedule::Job WindowJob::job() const {
     job.segments.back().time_to_prepare = opening / 2;
   }
   return job;
+}
+
+bool WindowJob::is_a_split_point(Step step) const {
+  return std::ranges::count(recording_.late_split_points(), step) > 0 ||
+         std::ranges::any_of(recording_.known_pieces(), [&](const format::Piece& point) {
+           return Step(point.steps().first()) == step && recording_.is_split_point(point);
+         });
 }
 
 std::vector<size_t> WindowJob::starts() const {

@@ -21,6 +21,7 @@ class WindowJob {
 
  private:
   std::vector<Step> choose_joints();
+  bool is_a_split_point(Step step) const;
   std::vector<size_t> starts() const;
   os::Task<std::vector<size_t>> await_starts() const;
   Bytes play_for(size_t first, size_t end) const;

@@ -355,6 +355,7 @@ void ClusterRecording::name_holder_of_splits(std::vector<protocol::Wanted>& want
     if (!only_there.contains(object.id.view())) continue;
     if (stripes.empty()) {
       object.holder = holder_of_splits_;
+      if (!settled_) object.where = Where::kOnItsWayThere;
     } else {
       object.holder =
           stripes[static_cast<int>(format::stripe_of(object.id.view(), stripes.size()))];
