@@ -150,6 +150,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [A heavy room sends each byte once, and stripes its points](heavy-presses.md)
 - [A re-run from 80 ms away](distant-engineers.md)
 - [Beating the game's own time](segments.md)
+- [What a press costs, and where its plays wait](waiting-for-a-core.md)
 - [Handing a world to a patched build](hand-over.md)
 - [Refusing a hand-over that is in doubt](doubtful-hand-overs.md)
 - [Handing over everyday changes of type](new-fields.md)
