@@ -161,9 +161,13 @@ os::Task<bool> ObjectSender::remake(os::Address to, Remake request, os::Duration
   request.set_session_key(session_key_);
   auto reply = co_await os::attempt(call(host_, to, request, timeout));
   if (!reply) log::debug("step 0 was not made again", "recorder", to, "why", reply.error().what());
-  if (reply && reply->differs() && !std::exchange(has_recipe_failed_, true))
-    log::info("the game does not make this world again, so it is sent; see 'tickrec doctor'");
+  if (reply && reply->differs()) note_failed_recipe();
   co_return reply && !reply->differs();
+}
+
+void ObjectSender::note_failed_recipe() {
+  if (!std::exchange(has_recipe_failed_, true))
+    log::info("the game does not make this world again, so it is sent; see 'tickrec doctor'");
 }
 
 os::Task<> ObjectSender::prepare(os::Address to, Store request, os::Duration timeout) {

@@ -56,6 +56,7 @@ class ObjectSender {
   os::Task<bool> remake(os::Address to, Remake request, os::Duration timeout);
   // Some recorder's machine has made another world, so no more are asked.
   bool has_recipe_failed() const { return has_recipe_failed_; }
+  void note_failed_recipe();
 
   os::Host& host() const { return host_; }
   Pacer& pacer() { return pacer_; }

@@ -1,8 +1,10 @@
 #include "uplink/first_base.hpp"
 
+#include "base/log.hpp"
 #include "format/log.hpp"
 #include "format/recipe.hpp"
 #include "protocol/remaking/youth.hpp"
+#include "protocol/rpc.hpp"
 
 namespace tickrec::uplink {
 namespace {
@@ -14,9 +16,7 @@ using format::Piece;
 constexpr os::Duration kTimeForRecipe = 3s;
 // A worker takes a tenth of a second for each, and the rooms of a crowd stand in line.
 constexpr os::Duration kTimeForTrial = 8s;
-// For the recorders' first replies.
-constexpr os::Duration kTimeToFlow = 1s;
-// What an ended room has not sent by then goes to the disk, which takes the base.
+// An ended room whose recorders do not have its log by then goes to the disk, which takes the base.
 constexpr os::Duration kTimeToEnd = 2s;
 
 bool is_first_base(const Entry& entry) {
@@ -45,22 +45,24 @@ FirstPacking::FirstPacking(LiveSession& session, History& history,
                            const protocol::ObjectSender& object_sender)
     : session_(session), history_(history) {
   if (session.recipe.is_pressed || history.latest(Piece::BASE) != nullptr ||
-      !may_do_without_base(session, history, object_sender))
-    return;
-  session.recipe.is_base_put_off = true;
-  session.room.put_off_base(true);
+      !may_do_without_base(session, history, object_sender)) {
+    session.need_first_base();
+  } else {
+    session.put_off_first_base(true);
+  }
 }
 
-void FirstPacking::poll(bool are_streams_flowing) {
-  if (!session_.recipe.is_base_put_off) return;
+void FirstPacking::poll(bool are_streams_flowing, bool are_streams_in_trouble) {
+  if (session_.recipe.is_base_needed || history_.latest(Piece::BASE) != nullptr) return;
   const os::Time now = session_.now();
-  has_flowed_ = has_flowed_ || are_streams_flowing;
   if (session_.ended) ended_at_ = std::min(ended_at_, now);
-  const bool is_starting = !has_flowed_ && !session_.ended && now < session_.opened + kTimeToFlow;
+  const bool is_late = !are_streams_flowing && (now >= session_.opened + protocol::kShortLife ||
+                                                now - kTimeToEnd >= ended_at_);
   const std::optional<StepRange> log = history_.unbroken_log();
   const bool has_gap = session_.room.last_dropped_step() || (log && log->first > Step());
-  if ((!are_streams_flowing && !is_starting) || has_gap || now - kTimeToEnd >= ended_at_)
-    session_.want_first_base();
+  if (are_streams_in_trouble || is_late || has_gap) return session_.need_first_base();
+  // It was being packed only in case of a press.
+  if (session_.ended) session_.put_off_first_base(true);
 }
 
 FirstBase::FirstBase(LiveSession& session, History& history, protocol::ObjectSender& object_sender)
@@ -68,7 +70,7 @@ FirstBase::FirstBase(LiveSession& session, History& history, protocol::ObjectSen
   if (may_do_without_base(session, history, object_sender)) {
     state_ = State::kUnheard;
   } else {
-    session.want_first_base();
+    session.need_first_base();
   }
 }
 
@@ -110,7 +112,7 @@ void FirstBase::add_recipe() {
 
 void FirstBase::offer() {
   state_ = State::kOffered;
-  session_.want_first_base();
+  session_.need_first_base();
   history_.grew().notify();
 }
 
@@ -122,9 +124,9 @@ os::Task<> FirstBase::run() {
     const bool may_end_soon =
         are_rooms_short_ && session_.now() < session_.opened + protocol::kShortLife;
     const bool may_stay_away = !session_.recipe.is_pressed && (session_.ended || may_end_soon);
-    if (may_stay_away && session_.ended && is_proven()) co_return;
+    if (has_ended_unmarked() && is_proven()) co_return;
     if (!is_young(session_, history_) || (session_.ended && !may_stay_away)) break;
-    if (!may_stay_away) session_.want_first_base();
+    if (!may_stay_away) session_.put_off_first_base(false);
     if (may_stay_away) {
       if (!std::exchange(is_proving, true)) tasks_.spawn(prove());
     } else if (has_build_ && history_.latest(Piece::BASE, Step()) != nullptr) {
@@ -144,10 +146,10 @@ os::Task<> FirstBase::prove() {
   const bool is_elsewhere = recorder_.machine() != session_.options.machine;
   const os::Time deadline = session_.now() + kTimeForRecipe;
   while (!is_proven()) {
-    if (has_recipe_ && is_elsewhere && !recipe.has_worked && recipe.trial.expired()) {
+    if (has_recipe_ && is_elsewhere && needs_trial() && recipe.trial.expired()) {
       const auto trial = std::make_shared<bool>();
       recipe.trial = trial;
-      recipe.has_worked = has_worked_here_ = co_await have_recipe_tried(false);
+      has_worked_here_ = co_await have_recipe_tried(false);
       if (!has_worked_here_) break;
     } else if (has_recipe_ && !has_worked_here_) {
       has_worked_here_ = co_await have_recipe_tried(true);
@@ -166,8 +168,22 @@ os::Task<> FirstBase::prove() {
 os::Task<bool> FirstBase::have_recipe_tried(bool build_will_do) {
   protocol::Remake request;
   *request.mutable_session() = session_.info;
+  request.set_session_key(session_.key());
   request.set_build_will_do(build_will_do);
-  return object_sender_.remake(recorder_.address(), std::move(request), kTimeForTrial);
+  auto trial = protocol::call(session_.host, recorder_.address(), request, kTimeForTrial);
+  os::Outcome<protocol::Remake::Reply> reply = co_await os::attempt(std::move(trial));
+  if (!reply) {
+    log::debug("the recipe was not tried", "recorder", recorder_.address(), "why",
+               reply.error().what());
+    co_return false;
+  }
+  if (reply->differs()) {
+    object_sender_.note_failed_recipe();
+    co_return false;
+  }
+  if (!build_will_do)
+    (reply->is_put_off() ? session_.recipe.is_excused : session_.recipe.has_worked) = true;
+  co_return true;
 }
 
 // The worker then makes and packs the world while the room is still packing its own.
@@ -179,7 +195,7 @@ os::Task<> FirstBase::warn_of_press() {
   co_await object_sender_.remake(recorder_.address(), std::move(request), kTimeForTrial);
 }
 
-// Whatever comes of it, the stream then sends what is still missing.
+// Whatever comes of it, the stream then sends what is still missing, unless the recipe will do.
 os::Task<> FirstBase::have_keys_made() {
   const Entry* base = history_.latest(Piece::BASE, Step());
   if (base == nullptr) co_return offer();
@@ -188,7 +204,7 @@ os::Task<> FirstBase::have_keys_made() {
   *request.add_pieces() = base->piece;
   const os::Duration timeout = session_.opened + protocol::kYouth - session_.now();
   co_await os::attempt(object_sender_.prepare(recorder_.address(), std::move(request), timeout));
-  offer();
+  if (!has_ended_unmarked()) offer();
 }
 
 }  // namespace tickrec::uplink

@@ -11,7 +11,9 @@ namespace tickrec::uplink {
 // The recorder gets the recipe and the log meanwhile, and makes the base's keys in its idle time.
 //
 // A base waits for anything else only while its recipe is being tried, or has worked: for this
-// session on another machine, and for this build on the recorder's own. Holds never depend on it.
+// session on another machine, and for this build on the recorder's own. Only a recorder that has no
+// time for the first may go by the second, since to send the base would cost more still (rule 39).
+// Holds never depend on it.
 class FirstBase {
  public:
   // It notifies history.grew() whenever its answers may have changed.
@@ -31,7 +33,9 @@ class FirstBase {
  private:
   enum class State : uint8_t { kUnheard, kWithheld, kOffered };
 
-  bool is_proven() const { return has_worked_here_ && session_.recipe.has_worked; }
+  bool needs_trial() const { return !session_.recipe.has_worked && !session_.recipe.is_excused; }
+  bool is_proven() const { return has_worked_here_ && !needs_trial(); }
+  bool has_ended_unmarked() const { return session_.ended && !session_.recipe.is_pressed; }
   void add_recipe();
   void offer();
   os::Task<> run();
@@ -53,17 +57,16 @@ class FirstBase {
 };
 
 // Packing a first base is most of what a short room costs. This puts it off for as long as every
-// stream's FirstBase does without it, and all is well.
+// stream's FirstBase does without it, and no recorder has failed. Slowness alone does not end it.
 class FirstPacking {
  public:
   FirstPacking(LiveSession& session, History& history, const protocol::ObjectSender& object_sender);
 
-  void poll(bool are_streams_flowing);
+  void poll(bool are_streams_flowing, bool are_streams_in_trouble);
 
  private:
   LiveSession& session_;
   History& history_;
-  bool has_flowed_ = false;
   os::Time ended_at_ = os::kNever;
 };
 

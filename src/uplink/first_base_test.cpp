@@ -315,6 +315,55 @@ TEST(FirstBase, EveryRecorderIsToldThatTheRecipeHasWorked) {
   for (const os::Address& recorder : rig.options.recorders) EXPECT_TRUE(rig.lists_steps(recorder));
 }
 
+TEST(FirstBase, IsNotPackedForRecordersThatAreOnlySlow) {
+  YoungRoom rig;
+  rig.let_other_rooms_end_young();
+  rig.universe.wires.usual_delay = 400ms;
+  for (FakeWorker* worker : rig.workers) worker->time_for_call = 3s;
+  rig.start_uplink();
+  rig.play(5s);
+  EXPECT_TRUE(rig.end());
+  EXPECT_EQ(rig.room.checkpoints_packed, 0);
+  EXPECT_LT(rig.bytes_sent, kFewBytes);
+}
+
+TEST(FirstBase, IsNotSentForARoomThatEndsWhileItsKeysWaitForIdleTime) {
+  YoungRoom rig;
+  for (FakeWorker* worker : rig.workers) worker->time_for_call = 3s;
+  rig.start_uplink();
+  rig.play(2s);
+  EXPECT_TRUE(rig.end());
+  EXPECT_LT(rig.bytes_sent, kFewBytes);
+  for (FakeWorker* worker : rig.workers) worker->time_for_call = {};
+  for (const os::Address& recorder : rig.options.recorders)
+    EXPECT_EQ(rig.steps_to_rerun(recorder), rig.room.step().number() + 1);
+}
+
+TEST(FirstBase, IsNotSentToBusyRecordersThatKnowItsBuild) {
+  for (const Recipe recipe : {Recipe::kRepeats, Recipe::kDiffers}) {
+    YoungRoom rig(recipe);
+    rig.let_other_rooms_end_young();
+    const SessionId other = rig.play_another();
+    for (FakeWorker* worker : rig.workers) worker->time_for_call = 9s;
+    sim::Process reader(rig.universe, "reader", protocol::Role::kEngineer);
+    os::Group<os::Address, protocol::ListPieces::Reply> reads(reader.host().loop);
+    protocol::ListPieces request;
+    request.set_session(other.bytes());
+    for (const os::Address& to : rig.options.recorders)
+      reads.add(to, protocol::call(reader.host(), to, request, 1min));
+    rig.start_uplink();
+    rig.play(3s);
+    EXPECT_TRUE(rig.end());
+    EXPECT_EQ(rig.room.checkpoints_packed, 0);
+
+    for (FakeWorker* worker : rig.workers) worker->time_for_call = {};
+    EXPECT_FALSE(rig.lists_steps("r0:1"));
+    rig.universe.run_for(30s);
+    for (const os::Address& recorder : rig.options.recorders)
+      EXPECT_EQ(rig.lists_steps(recorder), recipe == Recipe::kRepeats);
+  }
+}
+
 TEST(FirstBase, IsSentAtTheEndUnlessItsRecipeHasWorked) {
   for (const Recipe recipe : {Recipe::kDiffers, Recipe::kRepeats}) {
     YoungRoom rig(recipe);

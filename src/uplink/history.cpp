@@ -150,6 +150,7 @@ void History::forget(Entry& entry) {
     spool_.put(kForgottenKey, std::to_string(uploads_forgotten_until_.number()));
   }
   spool_.erase(piece_key(number));
+  ++forgotten_;
   if (entry.kind() == format::Piece::LOG && unbroken_log_) {
     // The newest run stays, since it tells the next uplink where to resume.
     TICKREC_ASSERT(entry.steps().last < unbroken_log_->last);

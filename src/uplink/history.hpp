@@ -83,6 +83,8 @@ class History {
   Entries& resident() { return resident_; }
   Entries& remembered() { return remembered_; }
   uint64_t next_number() const { return next_number_; }
+  // It grows whenever pieces() would give others.
+  uint64_t version() const { return next_number_ + forgotten_; }
   // Resident or not.
   std::vector<format::Piece> pieces(std::initializer_list<Kind> kinds) const;
   // The build, and the bases and log from the last base at or before `step`. That is all that
@@ -128,6 +130,7 @@ class History {
   Entries resident_;
   Entries remembered_;
   uint64_t next_number_ = 0;
+  uint64_t forgotten_ = 0;
   std::map<ObjectId, ObjectUse> objects_;
   std::multiset<ObjectId> staged_;
   std::map<ObjectId, std::weak_ptr<format::Object>> lent_;

@@ -25,11 +25,18 @@ struct LiveSession {
   struct Recipe {
     bool is_pressed = false;       // A mark needs the first base anyway.
     bool has_worked = false;       // On another machine.
+    bool is_excused = false;       // That one was too busy to try it, but knows the build.
     std::weak_ptr<bool> trial;     // While a recorder is finding that out.
+    bool is_base_needed = false;   // For a mark, a recorder or the disk.
     bool is_base_put_off = false;  // It is not even being packed.
   } recipe;
-  void want_first_base() {
-    if (std::exchange(recipe.is_base_put_off, false)) room.put_off_base(false);
+  void put_off_first_base(bool is_put_off) {
+    if (std::exchange(recipe.is_base_put_off, is_put_off) != is_put_off)
+      room.put_off_base(is_put_off);
+  }
+  void need_first_base() {
+    recipe.is_base_needed = true;
+    put_off_first_base(false);
   }
   os::Time opened = host.loop.now();
 

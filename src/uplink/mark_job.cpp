@@ -51,7 +51,7 @@ MarkJob::MarkJob(MarkContext& context, SpooledMark record)
                 context.ranges, record_),
       started_(session_.now()) {
   if (!record_.tail().empty()) lent_tail_ = context.history.lend(format::Object(record_.tail()));
-  session_.want_first_base();
+  session_.need_first_base();
   if (!std::exchange(session_.recipe.is_pressed, true)) context.history.grew().notify();
   attempts_.save();
 }
@@ -63,6 +63,8 @@ os::Task<> MarkJob::run() {
     co_await follow_up();
     record_.clear_attempt();
     drop_tail_once_logged();
+    plan_ = {};
+    planned_version_.reset();
     record_.set_follow_ups_done(record_.follow_ups_done() + 1);
     attempts_.save();
     co_await attempts_.send_withdrawals();
@@ -119,9 +121,7 @@ os::Task<> MarkJob::acknowledge() {
   const Attempts::Draft draft = [this] { return draft_window(); };
   const std::optional<Result> result =
       co_await context_.holds.pass(Hold::WINDOW, attempts_.settle(Hold::WINDOW, draft));
-  shared_memory::Answer answer =
-      result ? answer_for(record_, *result)
-             : answer_for_missing_step(record_, reason_for(plan()), plan().shortfall);
+  shared_memory::Answer answer = result ? answer_for(record_, *result) : answer_for_no_window();
   const bool is_released = result && result->answer == Result::Answer::kEnded;
   const auto earlier = recall_saved(session_.spool, id());
   if (result && result->held()) {
@@ -155,6 +155,11 @@ os::Task<> MarkJob::acknowledge() {
   }
   if (!answer.reason.empty())
     log::warning("mark not saved in full", "mark", id(), "why", answer.text);
+}
+
+shared_memory::Answer MarkJob::answer_for_no_window() {
+  const format::WindowPlan& window = plan();
+  return answer_for_missing_step(record_, reason_for(window), window.shortfall);
 }
 
 bool MarkJob::must_put_off(const Result& result) const {
@@ -222,7 +227,7 @@ os::Task<> MarkJob::wait_for_holders_of_step() {
 // The step is in the spool, which begins at `spooled`. If its window's earlier part is only on
 // recorders that stay silent while others take the stream, the mark does without that part.
 os::Task<> MarkJob::look_for_holders_of_window(Step spooled) {
-  const format::WindowPlan window = plan();
+  const format::WindowPlan& window = plan();
   if (!window.runnable || Step(window.log.front().steps().first()) >= spooled) co_return;
   std::vector<Piece> found = context_.history.pieces({Piece::BUILD});
   const TakeRecalled take = [&](const protocol::ListPieces::Reply& listed) {
@@ -283,8 +288,9 @@ bool MarkJob::fall_back_before_gap() {
 }
 
 os::Task<> MarkJob::find_shortcut(os::Duration wait) {
-  const format::WindowPlan window = plan();
-  if (record_.has_shortcut() || !window.runnable || !window.base) co_return;
+  if (record_.has_shortcut()) co_return;
+  const format::WindowPlan& window = plan();
+  if (!window.runnable || !window.base) co_return;
   const CheckpointPicker::Shortcut shortcut = co_await context_.checkpoints.shortcut_for(
       window.runnable->first, *window.base, session_.now() + wait);
   late_shortcut_ = shortcut.late;
@@ -296,7 +302,7 @@ os::Task<> MarkJob::find_shortcut(os::Duration wait) {
 }
 
 std::optional<Hold> MarkJob::draft_window() {
-  const format::WindowPlan window = plan();
+  const format::WindowPlan& window = plan();
   if (!window.runnable) return std::nullopt;
   Hold hold = format::hold_for(window);
   if (window.evicted || (attempts_.anything_gone() && !hold.shortened().empty()))
@@ -404,11 +410,16 @@ std::vector<Piece> MarkJob::surviving_pieces(Step from) const {
   return pieces;
 }
 
-format::WindowPlan MarkJob::plan() const {
+const format::WindowPlan& MarkJob::plan() {
+  const bool is_plain = recalled_.empty() && lost_before_ == Step() && !attempts_.anything_gone();
+  if (is_plain && planned_version_ == context_.history.version()) return plan_;
   const format::LogAccount account = context_.reporter.log_account();
-  format::WindowPlan plan = format::plan_window(surviving_pieces(asked().first), asked(), account);
+  plan_ = format::plan_window(surviving_pieces(asked().first), asked(), account);
+  planned_version_.reset();
+  if (is_plain && plan_.whole()) planned_version_ = context_.history.version();
   // Why it falls short may lie further back.
-  return plan.whole() ? plan : format::plan_window(surviving_pieces(), asked(), account);
+  if (!plan_.whole()) plan_ = format::plan_window(surviving_pieces(), asked(), account);
+  return plan_;
 }
 
 }  // namespace tickrec::uplink

@@ -35,6 +35,7 @@ class MarkJob {
 
  private:
   os::Task<> acknowledge();
+  shared_memory::Answer answer_for_no_window();
   bool must_put_off(const protocol::HoldResult& result) const;
   os::Task<> wait_for_history();
   bool take_tail();
@@ -57,7 +58,8 @@ class MarkJob {
 
   // With `from`, it may leave out what no window that starts there needs.
   std::vector<format::Piece> surviving_pieces(Step from = Step()) const;
-  format::WindowPlan plan() const;
+  // It is good until the next call.
+  const format::WindowPlan& plan();
   MarkId id() const { return MarkId(record_.mark().id()); }
 
   MarkContext& context_;
@@ -67,6 +69,8 @@ class MarkJob {
   MarkUploads uploads_{context_, record_, attempts_};
   std::optional<shared_memory::Answer> put_off_by_;
   std::shared_ptr<void> lent_tail_;
+  format::WindowPlan plan_;
+  std::optional<uint64_t> planned_version_;  // Of the history, if nothing else bears on `plan_`.
   bool has_waited_for_base_ = false;
   Step lost_before_;  // Pieces of earlier steps count only if a recorder lists them.
   os::Time started_;

@@ -11,6 +11,8 @@ namespace tickrec::uplink {
 
 // Nearly every press is answered long before this, and so costs no copy on the disk.
 inline constexpr os::Duration kGraceOfPress = std::chrono::seconds(1);
+// While its recorders are only slow. The copy would take a full core from the press itself.
+inline constexpr os::Duration kGraceOfSlowPress = std::chrono::seconds(5);
 // Between the tries of a refused mark. Only a person ends a refusal, by releasing marks or renewing
 // a token.
 inline constexpr os::Duration kPauseAfterRefusal = std::chrono::minutes(2);

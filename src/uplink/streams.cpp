@@ -70,6 +70,10 @@ bool Streams::flowing() const {
   return machines_that(&Stream::current).size() >= session_.options.copies;
 }
 
+bool Streams::in_trouble() const {
+  return std::ranges::any_of(streams_, &Stream::troubled) && !flowing();
+}
+
 bool Streams::drained() const {
   return machines_that(&Stream::drained).size() >= session_.options.copies;
 }

@@ -20,6 +20,9 @@ class Streams {
   bool is_synced(const Entry& entry) const;
   // Whether `copies` machines are keeping up, or have everything.
   bool flowing() const;
+  // Whether they are not, for a recorder that has failed or fallen behind. One that is only slow to
+  // start is no trouble.
+  bool in_trouble() const;
   uint64_t progress() const { return object_sender_.progress(); }
   bool drained() const;
   // Whether a recorder has ever taken anything.

@@ -135,8 +135,9 @@ os::Task<> UnsentKeeper::keep_while_marks_wait() {
         !marker_.put_off().empty() &&
         (!copied_refusal || !std::ranges::includes(marker_.waiting_for(0s), copied) ||
          !std::ranges::includes(copied_ends, ends));
-    if (now >= rested &&
-        (is_stale || !std::ranges::includes(copied, marker_.waiting_for(kGraceOfPress)))) {
+    const bool are_only_slow = context_.streams.was_answered() && !context_.streams.in_trouble();
+    const os::Duration grace = are_only_slow ? kGraceOfSlowPress : kGraceOfPress;
+    if (now >= rested && (is_stale || !std::ranges::includes(copied, marker_.waiting_for(grace)))) {
       std::set<MarkId> copying = marker_.waiting_for(0s);
       may_have_copy = true;
       const bool has_refusal = note_refusal();

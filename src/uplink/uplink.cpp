@@ -123,7 +123,7 @@ class Uplink::Parts {
       pool_.hurry();
       history_.grew().notify();
     }
-    first_packing_->poll(streams_.flowing());
+    first_packing_->poll(streams_.flowing(), streams_.in_trouble());
     rescue_.poll();
     if (is_alive || unsent_.has_copy_of_end()) presence_.note_nothing_is_hidden();
     marks_.polled.notify();

@@ -24,6 +24,10 @@ constexpr size_t kMostProvenBuilds = 256;
 constexpr os::Duration kReadersTurnWait = 10s;
 // A room that has sent nothing for so long will not have its recipe tried.
 constexpr os::Duration kAbandonedAfter = 10s;
+// Such trials then take a fifth of one lane at most.
+constexpr int kRestPerTrialTime = 4;
+// A room's trial that has not begun by then is put off, if its build has worked.
+constexpr os::Duration kLongestTrialWait = 1s;
 
 // Hashes a key of chunk `index`. Throws kDamaged.
 format::Chunk describe(const format::Object& key, size_t index, uint64_t world_bytes) {
@@ -53,12 +57,15 @@ class Remaker::Turn {
     remaker_.changed_.notify();
   }
 
+  bool has_come() const {
+    return std::distance(line_.begin(), std::ranges::find(line_, this)) < remaker_.worker_.lanes();
+  }
   os::Task<> wait() const {
-    while (std::distance(line_.begin(), std::ranges::find(line_, this)) >=
-           remaker_.worker_.lanes()) {
-      const bool is_in_time = co_await remaker_.changed_.wait_until(job_.deadline);
-      if (!is_in_time) fail(Cause::kUnavailable, "{}", kTooBusy);
-    }
+    while (!has_come()) co_await wait_for_change(job_.deadline);
+  }
+  os::Task<> wait_for_change(os::Time until) const {
+    co_await remaker_.changed_.wait_until(std::min(until, job_.deadline));
+    if (remaker_.host_.loop.now() >= job_.deadline) fail(Cause::kUnavailable, "{}", kTooBusy);
   }
 
   static constexpr std::string_view kTooBusy = "the recorder's worker is busy with other worlds";
@@ -103,12 +110,9 @@ os::Task<Remake::Reply> Remaker::answer(protocol::Caller caller, Remake request)
   if (urgency == MakeChunks::AWAITED &&
       lines_[urgency].size() >= kMostAwaitedPerLane * worker_.lanes())
     fail(Cause::kUnavailable, "{}", Turn::kTooBusy);
-  const auto build_does = [&] {
-    return request.build_will_do() && worker_.is_there() &&
-           std::ranges::count(proven_builds_, request.session().build()) > 0;
-  };
+  if (request.keys().empty() && !request.gets_ready())
+    co_return co_await answer_trial(std::move(request), urgency, caller.gives_up);
   Remake::Reply reply;
-  if (build_does()) co_return reply;
   Job job{request.session(), urgency, caller.gives_up};
   if (request.gets_ready()) {
     MakeChunks warning = order(job);
@@ -118,11 +122,31 @@ os::Task<Remake::Reply> Remaker::answer(protocol::Caller caller, Remake request)
   }
   const Turn turn(*this, job);
   co_await turn.wait();
-  if (!request.keys().empty()) {
-    co_await make_keys(job, std::deque(request.keys().begin(), request.keys().end()));
-  } else if (!build_does()) {
-    co_await try_recipe(job);
+  co_await make_keys(job, std::deque(request.keys().begin(), request.keys().end()));
+  reply.set_differs(job.differs);
+  co_return reply;
+}
+
+os::Task<Remake::Reply> Remaker::answer_trial(Remake request, Urgency urgency, os::Time deadline) {
+  const auto has_build_worked = [&] {
+    return worker_.is_there() && std::ranges::count(proven_builds_, request.session().build()) > 0;
+  };
+  Remake::Reply reply;
+  if (request.build_will_do() && has_build_worked()) co_return reply;
+  Job job{request.session(), urgency, deadline};
+  const Turn turn(*this, job);
+  const os::Time too_late = host_.loop.now() + kLongestTrialWait;
+  for (;;) {
+    const bool is_late = host_.loop.now() >= too_late;
+    if (request.build_will_do() && has_build_worked()) co_return reply;
+    if (turn.has_come()) break;
+    if (is_late && has_build_worked()) {
+      reply.set_is_put_off(true);
+      co_return reply;
+    }
+    co_await turn.wait_for_change(is_late ? deadline : too_late);
   }
+  co_await try_recipe(job);
   reply.set_differs(job.differs);
   co_return reply;
 }
@@ -230,7 +254,7 @@ void Remaker::note_failed_recipe(const SessionId& id) {
   if (session != nullptr && !session->recipe_has_worked()) store_.history.drop_recipe(id);
 }
 
-// One at a time, so that rooms which are merely slow make little work (rule 39).
+// One at a time, and the slower the rarer (rule 39).
 os::Task<> Remaker::try_abandoned_recipes() {
   for (;;) {
     while (untried_.empty()) co_await untried_came_.wait();
@@ -241,7 +265,9 @@ os::Task<> Remaker::try_abandoned_recipes() {
         untried_.erase(id);
       } else if (worker_.is_there() && session->heard <= host_.loop.now() - kAbandonedAfter &&
                  rests_on_untried_recipe(store_, id)) {
+        const os::Time began = host_.loop.now();
         co_await os::attempt(try_abandoned_recipe(session->info()));
+        co_await os::sleep(host_.loop, kRestPerTrialTime * (host_.loop.now() - began));
       }
     }
   }

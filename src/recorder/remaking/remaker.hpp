@@ -50,6 +50,8 @@ class Remaker {
     bool differs = false;
   };
 
+  os::Task<protocol::Remake::Reply> answer_trial(protocol::Remake request, Urgency urgency,
+                                                 os::Time deadline);
   protocol::MakeChunks order(const Job& job) const;
   os::Task<> give_way(const Job& job);
   os::Task<> finish(protocol::MakeChunks last);

@@ -45,6 +45,7 @@ Checkpointer::Checkpointer(Shared& shared, const SessionStart& start)
 // The first thread may be waiting for the second.
 Checkpointer::~Checkpointer() {
   is_closing_ = true;
+  put_off_base(false);
   thread_.request_stop();
   shared_.checkpoint_wanted.ring();
   thread_.join();
@@ -305,7 +306,9 @@ format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const E
     if (base_hurried_.exchange(false))
       return submit({.task = std::packaged_task(finish)}, true).get();
     if (is_closing_) fail(Cause::kUnavailable, "nobody wants this base any more");
-    if (base_put_off_ || capture::Clock::now() < base_paused_until_.load()) {
+    if (base_put_off_) {
+      base_put_off_.wait(true);
+    } else if (capture::Clock::now() < base_paused_until_.load()) {
       std::this_thread::sleep_for(kPausedLookInterval);
     } else {
       add_chunk(next++);

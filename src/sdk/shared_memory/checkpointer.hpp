@@ -27,10 +27,16 @@ class Checkpointer {
   std::optional<uint64_t> changed_bytes(Step from, Step to) const;
   void confirm_base(Step step);
   void want_checkpoint();
-  void hurry_base() { base_hurried_ = true; }
+  void hurry_base() {
+    base_hurried_ = true;
+    put_off_base(false);
+  }
   void pause_base(capture::Duration time) { base_paused_until_ = capture::Clock::now() + time; }
   // An unpaced room waits for each checkpoint, and none is made before the first base.
-  void put_off_base(bool is_put_off) { base_put_off_ = is_put_off && !shared_.unpaced; }
+  void put_off_base(bool is_put_off) {
+    base_put_off_ = is_put_off && !shared_.unpaced;
+    base_put_off_.notify_one();
+  }
 
   // As RoomFeed::read_first_world.
   bool read(Step step, const RoomFeed::TakeChunk& take);
