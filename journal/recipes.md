@@ -77,7 +77,7 @@ A room that lives 5 s, in ms of processor time. The unrecorded room took 95 to 1
 
 **The aim of 40 such rooms a second on 12 cores is missed.** With the last row, 25 a second on ten shared cores collapsed: 4 of 42 presses were saved, and a room cost 480 ms.
 The likely cause, from the logs' counts, is a loop. The first 125 rooms all pack, since no recorder has yet seen one end. Recorders then answer late, a room whose streams do not flow packs and goes to the disk, and so they stay late.
-Breaking that needs one sender for a machine's ended rooms, and an unsent copy that takes the first world unpacked. Of a quiet room's cost, what is left is the rescue file of the first world (about 55 ms), the room's own copy of it (35), and the trial.
+[A later entry](short-rooms.md) breaks it. Of a quiet room's cost, what is left is the rescue file of the first world (about 55 ms), the room's own copy of it (35), and the trial.
 
 ## The pauses stay
 

@@ -1,21 +1,26 @@
-# A flood of presses under faults is refused as `share_full`
-Kind: refusal. State: open.
+# A flood of presses under faults was refused as `share_full`
+Kind: refusal.
 
-**Found by** a model tester, with 120 presses a second on eight small, full recorders, while two were destroyed, three cut off and then all crashed. 0.3.0 said "share full" at 72%.
+**Found by** a model tester, with 120 presses a second on eight small, full recorders, while two were destroyed, three cut off and then all crashed.
 
-**How it shows now.** Two runs of each version on one computer, with about 12,400 presses a run:
-
-| | 0.3.0 | 8066c02c |
+| Two runs of each, with about 12,400 presses a run | 0.3.0 | 8066c02c |
 |---|--:|--:|
 | Saved | 10,652; 11,610 | 8,170; 9,343 |
 | Refused as `share_full` | 37; 5 | 2,735; 1,377 |
-| Of those, with the shares under 80% full | 0; 1 | 0; 0 |
-| Refused as `not_taken` | 0; 0 | 26; 96 |
 | No answer in 10 s, cut-off rooms included | 479; 0 | 824; 858 |
 
-So no refusal came early, but the shares were full for longer, and both runs failed Answered. No saved mark was lost.
+**Cause.** A hold asks a recorder that has failed again after a second, and waits 3 s for it before it says "full". Since rule 39, each such try took a hedge from the process's budget of 40.
+A room with a backlog makes 32 holds at once, and each met up to eight recorders that were down. So the budget was gone at once, the holds waited out their 3 s without asking, and then went by the full recorders' word.
+In the simulation, 93 of 100 presses that waited together for one restart were refused.
 
-**Cause.** Not traced. The refusals came just after the partition and a burst of releases. Releases now wait for leases, and presses wait for recorders that are down, so either may keep the shares full.
-The early refusal of 0.3.0 is not traced either. Two empty replacements among eight recorders make 75%, and a mark needs room on three.
+We had guessed leases, and they do play a part: after a partition or a paused gateway, releases began again about 2 s later than in 0.3.0.
 
-**Test.** None yet.
+**Fix.** A retry is paid for only if the recorder had been busy or late. One that refused at once is not overloaded, and costs nothing to ask.
+Holds are also far smaller, now that they name [ranges](../range-holds.md).
+
+**Afterwards.** FIGURES
+
+**Still so.** When all recorders restart, a room takes the first three that answer, and gives each a base, though its own are back a moment later. On small disks that fills the shares.
+The refusal at 72% that 0.3.0 once gave has not been seen again, and was never traced. Two empty replacements among eight recorders make 75%, and a mark needs room on three.
+
+**Tests.** `HoldMaker.NorToAnyOfManyPressesThatWaitTogether`, and `HoldMaker.ABusyRecorderIsAskedAgainOnlyAsTheBudgetAllows` for the other side.

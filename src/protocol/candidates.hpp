@@ -18,8 +18,9 @@ struct Candidate {
   os::Time asked_at;
   os::Time retry_at = os::kNever;  // Of one that has failed.
   unsigned failures = 0;
-  bool is_hedged = false;  // It is still asked, but another is too.
-  double part_sent = 0;    // Of the bytes that it lacked.
+  bool was_overloaded = false;  // It last failed by being busy or late, and did not just refuse.
+  bool is_hedged = false;       // It is still asked, but another is too.
+  double part_sent = 0;         // Of the bytes that it lacked.
 
   // Until a recorder has answered, its address may be all that is known.
   bool is_unknown() const { return info.machine().empty(); }

@@ -172,6 +172,7 @@ class Round {
   os::Task<> ask(Candidate& candidate) {
     const bool is_retry = candidate.state == State::kFailed;
     if (is_retry && order_.urgency != Urgency::kAwaited) co_await host_.budget.wait_to_retry();
+    const os::Time asked_at = host_.loop.now();
     auto reply = co_await os::attempt(deliver_to(candidate));
     changed_.notify();
     if (reply) co_return take(candidate, *reply);
@@ -181,6 +182,7 @@ class Round {
       denied_by_.insert(candidate.machine());
     }
     candidate.state = State::kFailed;
+    candidate.was_overloaded = is_busy(reply.error()) || host_.loop.now() >= asked_at + kRetry;
     put_off_retry(candidate);
     if (!is_busy(reply.error())) report_trouble(candidate);
   }
@@ -212,10 +214,12 @@ class Round {
   }
 
   // A recorder that fails is replaced, but asked again too: it may be back, with the objects,
-  // before its replacement has them. Returns when that is next due.
+  // before its replacement has them. Returns when that is next due. Only a retry that may add to an
+  // overload is paid for, or a backlog would spend the budget and then say "full".
   os::Time retry_if_due(Candidate& candidate) {
     if (host_.loop.now() < candidate.retry_at) return candidate.retry_at;
-    if (order_.urgency == Urgency::kAwaited && !host_.budget.take_hedge()) {
+    if (order_.urgency == Urgency::kAwaited && candidate.was_overloaded &&
+        !host_.budget.take_hedge()) {
       put_off_retry(candidate);
     } else {
       candidate.retry_at = os::kNever;

@@ -36,7 +36,7 @@ struct ScriptedRecorder {
   }
 
   os::Task<Keep::Reply> keep(Keep request) {
-    if (refusals-- > 0) fail(refusal, "not now");
+    if (refusals-- > 0) fail(refusal, "{}", why);
     told_to_borrow = told_to_borrow || request.borrow();
     if (!request.objects().empty()) co_await os::sleep(process.host().loop, upload_time);
     for (const Bytes& content : request.objects()) received.insert(format::object_id(content));
@@ -61,6 +61,7 @@ struct ScriptedRecorder {
   bool settling = false;
   int refusals = 0;  // Of the next calls.
   Cause refusal = Cause::kUnavailable;
+  std::string why = "not now";
   os::Duration sync_time = 1ms;
   os::Duration upload_time{};
   bool told_to_borrow = false;
@@ -339,6 +340,32 @@ TEST_F(HoldMaker, DoesNotSayFullWhileARecorderWithRoomRestarts) {
   add("full").answer = Keep::Reply::SHARE_FULL;
   std::next(recorders.begin(), 2)->refusals = 2;
   EXPECT_THAT(machines(make()), UnorderedElementsAre("a", "b", "restarting"));
+}
+
+TEST_F(HoldMaker, NorToAnyOfManyPressesThatWaitTogether) {
+  for (const char* name : {"a", "b"}) add(name);
+  add("full").answer = Keep::Reply::SHARE_FULL;
+  const os::Address restarting = add("restarting").info.address();
+  const auto listener = universe.wires.receivers.extract(restarting);
+  os::Group<int, HoldResult> presses(maker.host().loop);
+  for (int i = 0; i < 100; ++i) presses.add(i, make_hold(object_sender, order));
+  universe.run_for(1s);
+  universe.wires.receivers[restarting] = listener.mapped();
+  int held = 0;
+  while (auto press = maker.run(presses.next())) held += press->outcome->held() ? 1 : 0;
+  EXPECT_EQ(held, 100);
+}
+
+TEST_F(HoldMaker, ABusyRecorderIsAskedAgainOnlyAsTheBudgetAllows) {
+  for (const char* name : {"a", "b"}) add(name);
+  add("full").answer = Keep::Reply::SHARE_FULL;
+  ScriptedRecorder& busy = add("busy");
+  busy.refusals = 1000;
+  busy.why = "too busy with others";
+  maker.host().timings.retries_per_second = maker.host().timings.retries_per_answer = 0.0001;
+  while (maker.host().budget.take_hedge()) continue;
+  EXPECT_FALSE(make().held());
+  EXPECT_EQ(busy.refusals, 999);
 }
 
 TEST_F(HoldMaker, WaitsForARecorderThatIsDownWhileTheSharesHaveRoom) {
