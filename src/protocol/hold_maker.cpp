@@ -247,6 +247,7 @@ class Round {
       candidate.state = State::kHeld;
       longest_hold_ = std::max(longest_hold_, host_.loop.now() - candidate.asked_at);
       result_.holders.push_back(candidate.info);
+      result_.held_after.push_back(host_.loop.now() - (deadline_ - order_.timeout));
       first_held_ = std::min(first_held_, host_.loop.now());
       result_.is_released |= reply.binned();
       result_.build_has_diverged |= reply.build_has_diverged();
@@ -310,8 +311,12 @@ class Round {
     };
     const os::Time slow_at = late_at(kPatiencesOfSlow * order_.patience);
     if (!candidate.is_hedged) {
-      const os::Time hedge_at =
-          alone && order_.hedge_after ? std::min(slow_at, late_at(*order_.hedge_after)) : slow_at;
+      os::Time hedge_at = slow_at;
+      if (alone && order_.hedge_after) {
+        const os::Time early =
+            candidate.asked_at + std::max(*order_.hedge_after, longest_hold_ * 3 / 2);
+        hedge_at = std::min(slow_at, order_.hedges_early ? early : late_at(*order_.hedge_after));
+      }
       if (now < hedge_at) return hedge_at;
       if (!host_.budget.take_hedge()) return now + kRetry;
       candidate.state = State::kStalled;

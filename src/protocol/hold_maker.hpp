@@ -49,6 +49,9 @@ struct HoldOrder {
   // Optional. A last copy that takes this long is also asked of one more recorder, if the budget
   // allows. That is no trouble.
   std::optional<os::Duration> hedge_after;
+  // That one would have no more to do than the others had, so it is asked without waiting until the
+  // last is an outlier.
+  bool hedges_early = false;
   // Optional. With it the answer is never kUnreachable. It ends when another round is worth trying,
   // and may give the order other candidates and zones.
   std::function<os::Task<>(HoldOrder&)> renew;
@@ -69,7 +72,8 @@ struct HoldResult {
   Answer answer = Answer::kUnreachable;
   std::string problem;  // For a user: what went wrong and what to do. Empty if held.
   std::vector<RecorderInfo> holders;
-  std::vector<os::Address> asked;  // Any of these may have the hold.
+  std::vector<os::Duration> held_after;  // For each of those, from the start of the last round.
+  std::vector<os::Address> asked;        // Any of these may have the hold.
   std::set<ObjectId> gone;
   bool build_has_diverged = false;
   // Of a new mark that is held: someone has released it meanwhile. That can still be undone.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "format/recipe.hpp"
+
 namespace tickrec::uplink {
 namespace {
 
@@ -100,6 +102,12 @@ protocol::HoldOrder Attempts::order() {
   for (const format::Piece& piece : order.hold.pieces())
     replacing += kReplacingPerByte * static_cast<int64_t>(piece.bytes());
   order.hedge_after = std::max(2 * order.patience, replacing);
+  // Every holder is making the first base, and one more that does so costs this machine nothing.
+  const uint64_t key_bytes = session_.info.world_bytes() / 2;
+  if (!streams_.established() && object_sender_.would_have_made(session_.info, key_bytes)) {
+    order.hedge_after = 2 * format::time_to_make(session_.info, key_bytes);
+    order.hedges_early = true;
+  }
   order.on_progress = [this](double part) { part_sent_ = std::max(part_sent_, part); };
   order.on_trouble = std::bind_front(&Streams::suspect, &streams_);
   if (!record_.unfinished_run().empty()) order.attached.push_back(record_.unfinished_run());

@@ -163,6 +163,25 @@ TEST(FirstBase, IsSentForAPressWithoutALongWaitIfAHolderCannotMakeIt) {
   }
 }
 
+TEST(FirstBase, IsMadeByAFourthIfOneHolderIsFarBehind) {
+  YoungRoom rig;
+  rig.add_machine(true);
+  rig.universe.run_for(3s);
+  rig.let_other_rooms_end_young();
+  std::set<os::Address> streamed_to;
+  rig.universe.wires.on_request = [&](const sim::Wires::Request& call) {
+    if (protocol::request_in<protocol::Store>(call.payload)) streamed_to.insert(call.to);
+  };
+  rig.start_uplink();
+  rig.play(3s);
+  ASSERT_EQ(streamed_to.size(), 3);
+  const os::Address slow = *streamed_to.begin();
+  rig.universe.wires.costs[TestRig::machine_of(slow)].answer = 250ms;
+  const MarkId mark = rig.press();
+  EXPECT_THAT(rig.answer_to(mark, 400ms).holders, testing::Not(testing::Contains(slow)));
+  rig.expect_saved(mark);
+}
+
 TEST(FirstBase, IsSentOnlyToAHolderWithNoWorker) {
   YoungRoom rig(Recipe::kRepeats, 2);
   rig.start_uplink();

@@ -41,6 +41,15 @@ bool is_logged_back_to_a_gap(const format::WindowPlan& plan, const format::LogAc
   });
 }
 
+std::string when_held(const Result& result) {
+  std::vector<std::string> parts;
+  parts.reserve(result.holders.size());
+  for (size_t i = 0; i < result.holders.size(); ++i)
+    parts.push_back(
+        fmt::format("{}@{}ms", result.holders[i].address(), result.held_after[i] / 1ms));
+  return fmt::to_string(fmt::join(parts, ","));
+}
+
 }  // namespace
 
 MarkJob::MarkJob(MarkContext& context, SpooledMark record)
@@ -151,7 +160,8 @@ os::Task<> MarkJob::acknowledge() {
     log::info("mark was slow", "mark", id(), "step", step(), "packing_ms",
               (packed_ - started_) / 1ms, "preparing_ms", (prepared - packed_) / 1ms, "holding_ms",
               (session_.now() - prepared) / 1ms, "asked",
-              result ? fmt::to_string(fmt::join(result->asked, ",")) : "");
+              result ? fmt::to_string(fmt::join(result->asked, ",")) : "", "held",
+              result ? when_held(*result) : "");
   }
   if (!answer.reason.empty())
     log::warning("mark not saved in full", "mark", id(), "why", answer.text);
