@@ -24,10 +24,12 @@ class AwaitedTransfers {
 
   // Call it for each request of such a transfer.
   void note(int objects_to_come = 0) {
-    const os::Time now = loop_.now();
-    if (ends_ <= now) began_.notify();
-    const os::Duration gap = std::clamp(objects_to_come * kGapPerObject, kShortestGap, kLongestGap);
-    ends_ = std::max(ends_, now + gap);
+    note_for(std::clamp(objects_to_come * kGapPerObject, kShortestGap, kLongestGap));
+  }
+  // Or once, for one whose next request is about this far off.
+  void note_for(os::Duration gap) {
+    if (ends_ <= loop_.now()) began_.notify();
+    ends_ = std::max(ends_, loop_.now() + gap);
   }
   // Or run this beside one that has a single long request.
   os::Task<> note_until_cancelled() {

@@ -442,7 +442,11 @@ class Recorder::Service {
     receive(request);
     os::Scope beside(host_.loop);
     if (request.is_awaited()) beside.spawn(awaited_.note_until_cancelled());
-    co_return co_await remaker_->answer(std::move(caller), std::move(request));
+    const os::Duration time_to_get_ready = Remaker::time_to_get_ready(request);
+    protocol::Remake::Reply reply =
+        co_await remaker_->answer(std::move(caller), std::move(request));
+    if (time_to_get_ready > os::Duration()) awaited_.note_for(time_to_get_ready);
+    co_return reply;
   }
 
   // What is already in memory would otherwise be confirmed without a look at the disk.

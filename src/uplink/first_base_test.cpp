@@ -182,6 +182,29 @@ TEST(FirstBase, IsMadeByAFourthIfOneHolderIsFarBehind) {
   rig.expect_saved(mark);
 }
 
+TEST(FirstBase, OthersPauseWhileAWorkerGetsReadyForAPress) {
+  YoungRoom rig;
+  sim::Process other(rig.universe, "other", protocol::Role::kRoom);
+  protocol::Store store;
+  format::SessionInfo& session = *store.mutable_session();
+  session.set_id(protocol::new_session_id("other", rig.universe.random()).bytes());
+  session.set_create_us(25'000);
+  session.set_world_bytes(40'000'000);
+  *store.add_pieces() = format::pack(Piece::BASE, {}, {format::Object("unsent")}).piece;
+  const auto is_paused = [&] {
+    return other.run(protocol::call(other.host(), "r0:1", store, 1s)).pause_ms() > 0;
+  };
+  protocol::Remake warning;
+  *warning.mutable_session() = session;
+  warning.set_is_awaited(true);
+  warning.set_gets_ready(true);
+  other.run(protocol::call(other.host(), "r0:1", warning, 1s));
+  rig.universe.run_for(500ms);
+  EXPECT_TRUE(is_paused());
+  rig.universe.run_for(500ms);
+  EXPECT_FALSE(is_paused());
+}
+
 TEST(FirstBase, IsSentOnlyToAHolderWithNoWorker) {
   YoungRoom rig(Recipe::kRepeats, 2);
   rig.start_uplink();
@@ -344,6 +367,25 @@ TEST(FirstBase, IsNotPackedForRecordersThatAreOnlySlow) {
   EXPECT_TRUE(rig.end());
   EXPECT_EQ(rig.room.checkpoints_packed, 0);
   EXPECT_LT(rig.bytes_sent, kFewBytes);
+}
+
+TEST(FirstBase, GoesToTheDiskIfItsUplinkIsStoppedDuringTheTrial) {
+  YoungRoom rig;
+  rig.options.unsent = "unsent";
+  rig.let_other_rooms_end_young();
+  for (FakeWorker* worker : rig.workers) worker->time_for_call = 1h;
+  rig.start_uplink();
+  rig.play(2s);
+  rig.room.end(shared_memory::RoomState::Phase::kExited);
+  rig.universe.run_for(1s);
+  ASSERT_EQ(rig.room.checkpoints_packed, 0);
+  rig.uplink_process().run(rig.uplink->keep_unsent());
+  uint64_t bytes = 0;
+  for (const auto& [name, file] : rig.universe.storage("room").names) {
+    if (name.parent_path() == "unsent")
+      bytes += file->cached.pages.size() * sim::Content::kPageBytes;
+  }
+  EXPECT_GT(bytes, kBaseBytes);
 }
 
 TEST(FirstBase, IsNotSentForARoomThatEndsWhileItsKeysWaitForIdleTime) {

@@ -5,6 +5,7 @@
 
 #include "format/records.hpp"
 #include "os/host.hpp"
+#include "os/signal.hpp"
 #include "sdk/shared_memory/room_feed.hpp"
 #include "uplink/options.hpp"
 #include "uplink/spool.hpp"
@@ -30,7 +31,9 @@ struct LiveSession {
     bool is_base_needed = false;   // For a mark, a recorder or the disk.
     bool is_base_put_off = false;  // It is not even being packed.
   } recipe;
+  os::Signal base_wanted{host.loop};  // When that ends.
   void put_off_first_base(bool is_put_off) {
+    if (recipe.is_base_put_off && !is_put_off) base_wanted.notify();
     if (std::exchange(recipe.is_base_put_off, is_put_off) != is_put_off)
       room.put_off_base(is_put_off);
   }

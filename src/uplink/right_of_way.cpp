@@ -30,7 +30,7 @@ os::Task<> give_way(MarkContext& context, const Marker& marker) {
   const os::Time end = session.now() + protocol::kOldestToPause;
   while (!context.streams.established() && !session.ended && session.now() < end &&
          pause_left > os::Duration()) {
-    while (session.recipe.is_base_put_off) co_await context.polled.wait();
+    while (session.recipe.is_base_put_off) co_await context.session.base_wanted.wait();
     if (!marker.is_awaited() && lock.is_held_by_another()) {
       context.object_sender.pacer().stand_aside_for(2 * kLookEvery);
       session.room.pause_base(2 * kLookEvery);

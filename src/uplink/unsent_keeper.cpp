@@ -47,7 +47,12 @@ bool UnsentKeeper::is_needed() const {
 }
 
 os::Task<> UnsentKeeper::keep() {
-  if (is_enabled() && is_needed()) co_await copy();
+  if (!is_enabled() || !is_needed()) co_return;
+  // An ended room's copy takes the place of the rescue files, which have its first world.
+  if (session_.ended) session_.need_first_base();
+  while (session_.ended && context_.checkpoints.restarting_log())
+    co_await context_.history.grew().wait();
+  if (is_needed()) co_await copy();
 }
 
 os::Task<bool> UnsentKeeper::copy() {

@@ -20,6 +20,8 @@ constexpr int kChunksInCall = 16;
 constexpr size_t kMostWaiting = 256;
 // A press that would wait for more worlds than this is better served by its room.
 constexpr size_t kMostAwaitedPerLane = 3;
+// A core that is shared with rooms has about a third to spare.
+constexpr int kSlowdownBesideRooms = 3;
 constexpr size_t kMostProvenBuilds = 256;
 constexpr os::Duration kReadersTurnWait = 10s;
 // A room that has sent nothing for so long will not have its recipe tried.
@@ -125,6 +127,12 @@ os::Task<Remake::Reply> Remaker::answer(protocol::Caller caller, Remake request)
   co_await make_keys(job, std::deque(request.keys().begin(), request.keys().end()));
   reply.set_differs(job.differs);
   co_return reply;
+}
+
+os::Duration Remaker::time_to_get_ready(const Remake& request) {
+  const format::SessionInfo& session = request.session();
+  if (!request.gets_ready() || !format::may_be_only_a_recipe(session)) return {};
+  return kSlowdownBesideRooms * format::time_to_make(session, session.world_bytes() / 2);
 }
 
 os::Task<Remake::Reply> Remaker::answer_trial(Remake request, Urgency urgency, os::Time deadline) {

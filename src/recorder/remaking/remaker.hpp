@@ -34,6 +34,8 @@ class Remaker {
   bool are_rooms_short() const { return lives_.are_short(); }
 
   os::Task<protocol::Remake::Reply> answer(protocol::Caller caller, protocol::Remake request);
+  // How long the worker may be at work for a press after the answer to this.
+  static os::Duration time_to_get_ready(const protocol::Remake& request);
   // If `steps` can be reached only from the session's recipe, it puts a first base in its place, or
   // drops a recipe that proves wrong. Throws kUnavailable if it can do neither just now (rule 15).
   os::Task<> make_first_base(SessionId session, StepRange steps);

@@ -1,0 +1,47 @@
+# Holds that name ranges
+
+## The problem
+
+A bot that pressed 15 times a second in a 1 MB room took its uplink to a whole core in under four minutes. Each press cut a run of the log, and each hold listed every run: back to a base for a window,
+and ten minutes more for a lead-up. So a press's processor time, bytes and disk all grew with the presses before it. Rule 45 asks for a constant cost, of 3 ms in all.
+
+## Options
+
+None of the rejected ones was built.
+
+| Option | Outcome |
+|---|---|
+| A press waits for the next regular run | It did so in a backlog already. That is up to a second for every press |
+| **A press holds a private tail, and cuts nothing** | Chosen. Readers already took overlapping runs, for hangs. It costs half a run of bytes |
+| Only that | A lead-up would still list 720 runs, which is 30 kB on three disks for each press |
+| A chain of links, one for each run, and a hold that names its last | Every maker would have to know the chain's origin, and a repair or an older room's hold does not. It also needs a new kind of entry with its own sync, scrub and share |
+| Recorders pin intervals of the session's history | That history is evictable and unsynced, and one step may have two runs. It would tie rule 10 to eviction |
+| **Lists of 32 s of pieces, as ordinary objects that a hold names by hash** | Chosen. Any party gets the same lists from the hold alone, so a recorder shortens what 0.3.0 or a repair sends it. Syncing, scrubbing and the share needed no change |
+
+So a hold has one hash for each range, where the rule spoke of one chain. A range is a new kind of piece, because 0.3.0 refuses those. It would have ignored a new field, and said "held" of nothing.
+
+A copy still pins each object by itself, at 4 bytes each. That keeps `own_bytes`, the bin and purges as they were.
+
+## What it gains
+
+One run each on a shared computer at a load of about 50, so processor times are high. The tail and the ranges were not timed apart. The percentages include what a room with no presses costs.
+
+| 15 presses a second, at an age of | 2 minutes, before | 4 minutes, before | 2 minutes | 5 minutes | 15 minutes |
+|---|--:|--:|--:|--:|--:|
+| Acknowledgement, median and p99, ms | 38, 109 | 382, 944 | 4, 11 | 5, 14 | 6, 24 |
+| The uplink, of a core | 65% | 87% | 7% | 8% | 12% |
+| One recorder | 17% | 23% | 4% | 5% | 7% |
+| Its disk for each press, kB | 93 | 119 | 11 | 12 | 12 |
+
+What growth is left follows the room's age, and ends at about 14 minutes, when a lead-up is whole. The uplink still drafts that from all its runs before it shortens it.
+
+## What stands in the way of 3 ms
+
+With 100 rooms and 250 presses a second, uplinks, recorders and gateways took 3.6 cores, which is 14 ms for each press. The profile is flat: no function has a tenth, and a fifth is `malloc` and `free`.
+A press makes four or five holds on three recorders. Each of those calls costs about 0.35 ms at each end here, with its TLS, wake-ups, write and sync.
+
+So 3 ms needs about a quarter of the calls. The aftermath, the lead-up and the clients' pieces could go in one, and a room's presses of one moment in one more. A game that plays its whole lead-in in 100 ms needs no shortcut either.
+
+## What is at risk
+
+One rotten list takes, at the next restart, every copy on that disk which names it. That is like a rotten base, except that those copies are gone and not damaged, so repair must send them whole. While the recorder runs, it writes the list again from memory.

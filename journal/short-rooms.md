@@ -1,0 +1,41 @@
+# Short rooms under overload, and a crowd's first seconds
+
+## The problem
+
+Rooms of 40 MB that live 5 s collapsed at 25 a second: 4 of 42 presses were saved. [Recipes](recipes.md) had made such a room cheap, but only while all went well. Each of these loops turned slowness into work, against rule 39:
+
+| When | The room then | Now |
+|---|---|---|
+| Its streams did not flow in 1 s | Packed its base, which takes about 130 ms | Only a recorder that fails or falls behind counts, for the first 10 s |
+| It had been over for 2 s | Packed, and wrote that to the disk | It waits for its trial, if its recorders have the log |
+| Its trial took 8 s | Packed, and sent three copies | A trial that cannot begin in 1 s is put off, if the build has worked there |
+| It ended while its keys waited for idle time | Sent three copies. That was every room of a first batch | It stops packing, and has its recipe tried |
+| A press had waited 1 s | Copied its spool to the disk and synced it, at the press's priority. On 100 real machines, eleven of the first twelve slow presses did | 5 s, unless a recorder is in trouble |
+
+A base that was put off also woke its uplink 140 times a second, and now does not.
+
+To let trials wait in line for as long as it takes was the first idea. But workers get only spare time, and each waiting uplink keeps a world in memory, so a full machine would have piled up thousands.
+The price of putting one off is this: under overload, an unmarked short session is lost if its game makes another world, though the same build did not for another session. It is never listed as kept.
+
+Writing the test found a loss. An uplink that was told to stop while its base was put off copied its spool without one, and removed the rescue files, which had the first world. It now packs first.
+
+## What it gains
+
+The changes were not timed apart. These are single runs on twelve cores that other work shared.
+
+SHORTFIGURES
+
+## A crowd's first seconds
+
+On 500 real one-core machines, 21 of the 47 presses of the first 10 s took over 0.5 s, and the worst 2.9 s. Nineteen of those came in their room's first 3 s. Every core is then opening four rooms, and those have a higher priority than any press.
+Packing, which takes 0.15 s of processor time, took up to 2 s. Holding took up to 1.9 s, and no press asked a fourth recorder: a hedge waited 1.8 s, and for four times the others' time.
+
+- A holder's other rooms now go on pausing while its worker gets ready for a press. That pause had lapsed after 0.2 s.
+- If the holders are making the base, a fourth is asked once the last has taken half as long again as the others. That costs the room nothing.
+
+Neither could be timed on one busy computer, where no core is a machine's own. Their worth is only likely.
+
+## A holder that is lost
+
+On those machines, a press that had to replace one holder took 0.5 to 1.0 s, and one that had to replace two up to 2.2 s. The replacement needs the base, which costs its core about 0.2 s whether it makes or receives it, and that core has under half to spare.
+Only a spare that has the base beforehand would be much quicker. That is a third more bytes for every room, and was not built.
