@@ -37,8 +37,8 @@ What growth is left follows the room's age, and ends at about 14 minutes, when a
 
 ## What stands in the way of 3 ms
 
-With 100 rooms and 250 presses a second, uplinks, recorders and gateways took 3.6 cores, which is 14 ms for each press. The profile is flat: no function has a tenth, and a fifth is `malloc` and `free`.
-A press makes four or five holds on three recorders. Each of those calls costs about 0.35 ms at each end here, with its TLS, wake-ups, write and sync.
+With 100 rooms and 250 presses a second, uplinks, recorders and gateways took 3.6 cores, which is 14 ms for each press. The profile is flat: no function by itself has a tenth, and a quarter is `malloc` and `free`.
+A press makes four or five holds on three recorders. That comes to about 0.35 ms at each end for each call, with its TLS, wake-ups, write and sync.
 
 So 3 ms needs about a quarter of the calls. The aftermath, the lead-up and the clients' pieces could go in one, and a room's presses of one moment in one more. A game that plays its whole lead-in in 100 ms needs no shortcut either.
 

@@ -23,7 +23,14 @@ Writing the test found a loss. An uplink that was told to stop while its base wa
 
 The changes were not timed apart. These are single runs on twelve cores that other work shared.
 
-SHORTFIGURES
+| Rooms a second | Load of the computer | Outcome |
+|--:|--:|---|
+| 25, before | 30 | 4 of 42 presses were saved, on ten cores |
+| 25 | 80 | All 83 presses in running rooms were saved: in 0.43 s at the median and 1.5 at worst, and in 3.8 in the first 10 s |
+| 40 | 90 | No backlog of uplinks grew. But only about 25 rooms a second could start, and the driver ran out of descriptors before it gave a report |
+
+**So the must of 40 a second is not shown.** In the last run a room took about 320 ms of processor time, so 40 would need thirteen cores. The room's own process is 165 of that, where an unrecorded one takes 95 to 120.
+The rescue file of its first world is 40, and its uplink, recorders and worker together are 90.
 
 ## A crowd's first seconds
 
@@ -37,5 +44,5 @@ Neither could be timed on one busy computer, where no core is a machine's own. T
 
 ## A holder that is lost
 
-On those machines, a press that had to replace one holder took 0.5 to 1.0 s, and one that had to replace two up to 2.2 s. The replacement needs the base, which costs its core about 0.2 s whether it makes or receives it, and that core has under half to spare.
+On those machines, the six slow presses that had to replace a holder took 0.5 to 2.2 s, and five of them came in a burst. The replacement needs the base, which costs its core about 0.2 s whether it makes or receives it, and that core has under half to spare.
 Only a spare that has the base beforehand would be much quicker. That is a third more bytes for every room, and was not built.

@@ -16,11 +16,20 @@ In the simulation, 93 of 100 presses that waited together for one restart were r
 We had guessed leases, and they do play a part: after a partition or a paused gateway, releases began again about 2 s later than in 0.3.0.
 
 **Fix.** A retry is paid for only if the recorder had been busy or late. One that refused at once is not overloaded, and costs nothing to ask.
+Some presses went unanswered because refusals are slow: each asks all eight recorders and then withdraws, so a flooder's 800 took 5 s. In a backlog, one such refusal now stands for half a second.
 Holds are also far smaller, now that they name [ranges](../range-holds.md).
 
-**Afterwards.** FIGURES
+**Afterwards.** The case is ruled by the computer's load, which was 45 to 170 here, since its releases are processes that fall behind. Each cell is one run: refused as `share_full`, and as `flooding`.
+
+| | 0.3.0 | Before | With ranges | And with free retries |
+|---|--:|--:|--:|--:|
+| Data in memory, at a load of about 50 | 15, 444; 0, 100 | 0, 586; 0, 571; 0, 674 | 0, 327 | |
+| On a disk, at 70 to 170 | 2,184, 806; 1,881, 615 | 0, 2,011 | | 1,751, 575; 0, 1,256 |
+
+So the gap that was first seen did not come again, and 0.3.0 refuses as many on a full computer. The fault in the retries is shown only by the simulation.
+Answered still failed in both of the last column's runs. The shared refusal came after them.
 
 **Still so.** When all recorders restart, a room takes the first three that answer, and gives each a base, though its own are back a moment later. On small disks that fills the shares.
 The refusal at 72% that 0.3.0 once gave has not been seen again, and was never traced. Two empty replacements among eight recorders make 75%, and a mark needs room on three.
 
-**Tests.** `HoldMaker.NorToAnyOfManyPressesThatWaitTogether`, and `HoldMaker.ABusyRecorderIsAskedAgainOnlyAsTheBudgetAllows` for the other side.
+**Tests.** `HoldMaker.NorToAnyOfManyPressesThatWaitTogether`, and `HoldMaker.ABusyRecorderIsAskedAgainOnlyAsTheBudgetAllows` for the other side. `Marks.AFloodersBacklogIsRefusedWithoutAskingForEachPress`.

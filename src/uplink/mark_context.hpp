@@ -26,6 +26,12 @@ struct MarkContext {
   const ClientSink& clients;
   os::Signal polled{session.loop()};  // The room was looked at.
   HoldQueue holds{session.loop()};
+  // The latest refusal for a flooder's limit.
+  struct PastLimit {
+    protocol::HoldResult result;
+    uint32_t share_percent = 0;
+    os::Time at = os::Time::min();
+  } past_limit;
   RangeOffers ranges{session.host, session.key()};
   SplitPoints splits{session, history, checkpoints, object_sender};
   // Holds of clients' pieces go one at a time. They are large, and each has most of the next one's.

@@ -28,6 +28,7 @@ constexpr os::Duration kLongestAwaited = 10s;
 constexpr os::Duration kLongestHolderWait = 10min;
 // Each takes up to kRecallWait. A tester is waiting, and the step itself can be saved.
 constexpr int kLooksForWindow = 30;
+constexpr os::Duration kRefusalLife = 500ms;
 // Clients upload their frames every two seconds.
 constexpr os::Duration kClientDelay = 4s;
 
@@ -127,9 +128,7 @@ os::Task<> MarkJob::acknowledge() {
     co_await find_shortcut(0s);
   }
   const os::Time prepared = session_.now();
-  const Attempts::Draft draft = [this] { return draft_window(); };
-  const std::optional<Result> result =
-      co_await context_.holds.pass(Hold::WINDOW, attempts_.settle(Hold::WINDOW, draft));
+  const std::optional<Result> result = co_await context_.holds.pass(Hold::WINDOW, hold_window());
   shared_memory::Answer answer = result ? answer_for(record_, *result) : answer_for_no_window();
   const bool is_released = result && result->answer == Result::Answer::kEnded;
   const auto earlier = recall_saved(session_.spool, id());
@@ -165,6 +164,20 @@ os::Task<> MarkJob::acknowledge() {
   }
   if (!answer.reason.empty())
     log::warning("mark not saved in full", "mark", id(), "why", answer.text);
+}
+
+// A refusal asks every recorder and then withdraws, so it is the dearest of answers. In a backlog,
+// one serves for a moment for all who flood as much or more (rule 39).
+os::Task<std::optional<Result>> MarkJob::hold_window() {
+  MarkContext::PastLimit& latest = context_.past_limit;
+  const uint32_t percent = record_.share_percent();
+  if (percent > 0 && percent <= latest.share_percent && session_.now() < latest.at + kRefusalLife &&
+      context_.holds.has_backlog() && !record_.has_attempt())
+    co_return latest.result;
+  const Attempts::Draft draft = [this] { return draft_window(); };
+  std::optional<Result> result = co_await attempts_.settle(Hold::WINDOW, draft);
+  if (result && result->only_past_limit) latest = {*result, percent, session_.now()};
+  co_return result;
 }
 
 shared_memory::Answer MarkJob::answer_for_no_window() {

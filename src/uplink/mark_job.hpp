@@ -35,6 +35,7 @@ class MarkJob {
 
  private:
   os::Task<> acknowledge();
+  os::Task<std::optional<protocol::HoldResult>> hold_window();
   shared_memory::Answer answer_for_no_window();
   bool must_put_off(const protocol::HoldResult& result) const;
   os::Task<> wait_for_history();

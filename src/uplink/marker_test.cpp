@@ -374,6 +374,29 @@ TEST_F(Marks, APressDuringTheStepThatMeetsAnObstacleSaysSo) {
   EXPECT_EQ(answer_to(mark).reason, "cannot_rerun");
 }
 
+TEST_F(Marks, AFloodersBacklogIsRefusedWithoutAskingForEachPress) {
+  recorder_options.budget_bytes = 50'000'000;
+  recorder_options.mark_share = 0.1;
+  start_all(3);
+  for (int refused = 0; refused < 5;) {
+    play(2s);
+    refused += answer_to(press(), 5s).outcome == Outcome::kRefused ? 1 : 0;
+  }
+  std::set<Bytes> asked_for;
+  universe.wires.on_request = [&](const sim::Wires::Request& call) {
+    if (const auto keep = protocol::request_in<protocol::Keep>(call.payload))
+      asked_for.insert(keep->hold().mark().id());
+  };
+  play(2s);
+  std::vector<MarkId> marks(250);
+  for (MarkId& mark : marks) mark = room.press(room.step(), 0);
+  const MarkId other = room.press(room.step(), 0, "odd", 2);
+  for (const MarkId& mark : marks) EXPECT_EQ(answer_to(mark, 5s).reason, "flooding");
+  EXPECT_LT(asked_for.size(), 100);
+  answer_to(other);
+  expect_saved(other);
+}
+
 TEST_F(Marks, ATesterWhoFloodsIsRefusedWhileOthersStillSave) {
   recorder_options.budget_bytes = 50'000'000;
   recorder_options.mark_share = 0.1;
