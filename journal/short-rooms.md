@@ -27,10 +27,10 @@ The changes were not timed apart. These are single runs on twelve cores that oth
 |--:|--:|---|
 | 25, before | 30 | 4 of 42 presses were saved, on ten cores |
 | 25 | 80 | All 83 presses in running rooms were saved: in 0.43 s at the median and 1.5 at worst, and in 3.8 in the first 10 s |
-| 40 | 90 | No backlog of uplinks grew. But only about 25 rooms a second could start, and the driver ran out of descriptors before it gave a report |
+| 40 | 90 to 130 | No backlog of uplinks grew, and no logged press took over 7.3 s. But the driver fell behind, so fewer rooms started, and twice it ran out of descriptors before it gave a report |
 
-**So the must of 40 a second is not shown.** In the last run a room took about 320 ms of processor time, so 40 would need thirteen cores. The room's own process is 165 of that, where an unrecorded one takes 95 to 120.
-The rescue file of its first world is 40, and its uplink, recorders and worker together are 90.
+**So the must of 40 a second is not shown.** At 10 a second, and before these changes, a room took 400 ms of processor time, with the first batch and a press and its re-runs for every fifth.
+Twelve cores allow 300. The room's own process was 135 of it, where an unrecorded one takes 95 to 120. Trials and re-runs were 60, the rescue files 30, and uplinks, recorders and workers 150.
 
 ## A crowd's first seconds
 
