@@ -34,10 +34,20 @@ constexpr int kDoubtOfABusyWorker = 2;
 constexpr double kClearlySlower = 1.5;
 // In seconds. A holder that is only busy seldom holds a play up for longer.
 constexpr double kLeastHoldUp = 1;
+constexpr double kLongerWait = 1.5;
+// A worker whose line proved too long is not given the next offer at once.
+constexpr os::Duration kRestAfterWithdrawal = 500ms;
 // For withdrawals to leave, since the process may be about to end.
 constexpr os::Duration kTimeToSend = 1ms;
 
 double seconds(os::Duration time) { return std::chrono::duration<double>(time).count(); }
+
+// The lower of two in the middle. 0 if there are none.
+double median_of(std::vector<double> values) {
+  if (values.empty()) return 0;
+  std::ranges::sort(values);
+  return values[(values.size() - 1) / 2];
+}
 
 Core core_of(const WorkerLoad& worker) {
   return {std::min(cores_of(worker), 1.0), kPartOfWaitExpected * seconds(wait_for_a_core(worker))};
@@ -239,19 +249,28 @@ os::Duration Dealer::work_of(size_t first, size_t end) const {
   return course_[first].time_to_open + std::chrono::duration_cast<os::Duration>(steps);
 }
 
-// All plays fetch from the same holders. One that was withdrawn might have waited as long again.
+// All plays fetch from the same holders, so one that waits as long as most is not raced. One that
+// has not opened may wait half as long again. A play alone is given the benefit of the doubt.
 double Dealer::usual_hold_up() const {
-  double sum = 0;
-  int count = 0;
+  std::vector<double> waits;
   for (const Seat& seat : seats_) {
     const Hand& hand = *seat.hand;
+    if (!hand.has_reported() || hand.state() == Progress::WAITING || hand.stands_still()) continue;
     const bool has_opened = hand.state() == Progress::PLAYING;
-    const bool was_withdrawn = hand.state() == Progress::OPENING && hand.end() == hand.first();
-    if (hand.stands_still() || (!has_opened && !was_withdrawn)) continue;
-    sum += (has_opened ? 1 : 2) * hand.held_up();
-    ++count;
+    if (waits.empty() && !has_opened) waits.push_back(0);
+    waits.push_back(has_opened ? hand.held_up() : kLongerWait * hand.held_up());
   }
-  return sum / std::max(count, 1);
+  return median_of(std::move(waits));
+}
+
+// The processor time that later plays have taken for it. 0 if none has opened.
+double Dealer::usual_opening() const {
+  std::vector<double> times;
+  for (const Seat& seat : seats_) {
+    const Hand& hand = *seat.hand;
+    if (hand.first() > 0 && hand.state() == Progress::PLAYING) times.push_back(hand.opening(0));
+  }
+  return median_of(std::move(times));
 }
 
 // Whoever waits for it, and whether or not it was itself a replacement. But if one play after
@@ -272,12 +291,13 @@ Dealer::Table Dealer::table() {
   const double step = time_for_a_step();
   Table table;
   table.held_up = usual_hold_up();
+  const double later_opening = usual_opening();
   double own_cpu = 0;
   for (size_t place = 0; place < course_.size(); ++place) {
     const Segment& segment = course_[place];
     table.legs.push_back(
         {.work = step * static_cast<double>(segment.steps),
-         .opening = seconds(segment.time_to_open),
+         .opening = std::max(seconds(segment.time_to_open), place > 0 ? later_opening : 0),
          .preparing = seconds(segment.time_to_prepare),
          .can_start = course_.can_start(place) && !(segment.is_fragile && has_lost_fragile_starts_),
          .is_finished = course_.is_finished(place),
@@ -393,11 +413,14 @@ double Dealer::finish_of_a_segment(Core core) const {
 }
 
 std::vector<WorkerLoad> Dealer::best_cores(size_t most, bool may_wait) const {
-  const std::set<os::Address> lost = workers_where(&Hand::is_lost);
+  const std::set<os::Address> left_out = workers_where([](const Hand& hand) {
+    const bool was_withdrawn = hand.state() == Progress::WAITING && hand.end() == hand.first();
+    return hand.is_lost() || (was_withdrawn && hand.silence() < kRestAfterWithdrawal);
+  });
   const std::set<os::Address> own = workers_where(&Hand::is_wanted);
   std::vector<WorkerLoad> cores;
   for (WorkerLoad& worker : scout_.known()) {
-    if (!worker.plays_segments() || lost.contains(worker.address())) continue;
+    if (!worker.plays_segments() || left_out.contains(worker.address())) continue;
     if (may_wait && !has_a_free_core(worker) && !has_a_line(worker) &&
         !own.contains(worker.address()))
       cores.push_back(worker);

@@ -53,6 +53,7 @@ class Dealer {
   uint64_t steps_done() const;
   os::Duration work_of(size_t first, size_t end) const;
   double usual_hold_up() const;
+  double usual_opening() const;
   bool is_to_be_replaced(const Hand& hand) const;
   Table table();
   std::set<os::Address> workers_where(const std::function<bool(const Hand&)>& is_so) const;

@@ -351,6 +351,16 @@ TEST_F(Dealing, PointsWhoseOneHolderIsLostAreNotTriedOneByOne) {
   EXPECT_LT(finish(), 3s + 2 * window.time_to_play());
 }
 
+TEST_F(Dealing, PlaysThatAllWaitForTheirPointsAreNotRaced) {
+  start_several(20);
+  begin();
+  Window late = window;
+  late.wait_to_open = 1500ms;
+  job.play = [&](size_t first, size_t) { return (first > 0 ? late : window).play_from(first); };
+  EXPECT_LT(finish(), 2800ms);
+  EXPECT_EQ(outcome.value()->plays.size(), 4);
+}
+
 TEST_F(Dealing, AfterOneBadSegmentOnlyItAndTheOneBeforeArePlayedAgain) {
   start_several(6);
   meddle = [](size_t first, size_t, PlayedSegment* played) { return first != 3 || !played; };
