@@ -89,3 +89,21 @@ The last showed four more faults, and the first was of our own making.
 | A first play waited 15 to 90 ms before its fetch began, and then often opened up to eight connections to each holder | It read the last step's record by itself, from one holder. That single first packet was slow enough to make the cluster seem far away | The record is read only if the step may have hung. A round trip is the least that the kernel has seen |
 
 Later plays also start now while their points are still arriving.
+
+## The hard cases
+
+`limits.toml` on 100 machines, once. Its hosts took 7% of each core. It had the room's new way of sending split points, and lacked the changes of the last table.
+
+| Quiet, s | The must, at 99% | 9000da9f: median; worst |
+|---|--:|--:|
+| Heavy rooms | 5.0 | 5.3; 18.4 |
+| Rooms that drift | 2.9 | 2.3; 4.4 |
+| Reference rooms | 2.9 | 1.4; 3.0 |
+
+The spike's last re-run ended after 30 s. Two faults of the dealer showed, and were mended after that run.
+
+- A heavy room's later plays all wait a second or more for its points. Each was raced by another that then waited as long, with up to five fetches of a world for one segment. The usual wait now counts plays that are still opening.
+- An offer was withdrawn as soon as its worker named a wait, and dealt to that worker again, every 4 ms. That worker is now left out for half a second.
+
+**What stands in the way.** A heavy piece takes 0.3 to 0.5 s of processor time to open, and beside rooms it has a third of a core, so its world alone costs it over a second. A mark without points plays for G on the best core that is free.
+Drifting rooms' points came after 0.8 s at the median, from a room whose core is full.
