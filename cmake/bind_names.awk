@@ -60,6 +60,18 @@ function found_by(file, name,    found, number, other, is_lacked) {
   return found
 }
 
+# That library has its jump's address for the function. So must the module whose function it is
+# given, which therefore gets a slot that the library fills.
+function share_jump(library, name,    number, module) {
+  for (number = 1; number <= root_count[library]; ++number) {
+    module = roots[library, number]
+    if (module == library || root_count[module] > 1 || first_in(module, name) != module) continue
+    if (!((module, name) in how) || how[module, name] != "now" || (module, name) in has_slot) continue
+    has_slot[module, name]
+    filler[module, name] = library
+  }
+}
+
 function words_from(first,    place, words) {
   for (place = first; place <= NF; ++place) words = words " " $place
   return words
@@ -133,6 +145,13 @@ END {
     if (is_unique(owner[key], name) && (!(name in unique) || turn[parts[1]] < unique_turn[name])) {
       unique[name] = owner[key]
       unique_turn[name] = turn[parts[1]]
+    }
+  }
+  for (number = 1; number <= file_count; ++number) {
+    file = files[number]
+    for (place = 1; place <= lookup_count[file]; ++place) {
+      name = lookups[file, place]
+      if ((file, name) in has_slot && how[file, name] == "fixed") share_jump(file, name)
     }
   }
   for (key in names) {

@@ -46,10 +46,25 @@ function rivals_of(name,    number, list) {
   return "tickrec_rivals + " rivals_at[list]
 }
 
+# A binding that keeps no other file loaded.
+function add_filling(file, root, slot, address) {
+  rows = rows ".long " root ", " file "\n.quad 0, " slot ", " address ", 0\n"
+}
+
+function fill_modules_slots(file, name, root,    number, module) {
+  for (number = 1; number <= root_count[file]; ++number) {
+    module = roots[file, number]
+    if (!((module, name) in filler) || filler[module, name] != file) continue
+    add_filling(file, root, slot_to_fill(module, name), module == root ? own(file, "jump." name) : linked_name(module, name))
+  }
+}
+
 function add_binding(file, name, root,    definer, rest, row) {
+  if ((file, name) in filler) return
+  fill_modules_slots(file, name, root)
   definer = is_bound(file, name) ? file : first_in(root, name)
   if (definer < 0 && (file, name) in has_slot && may_lack(file, name)) {
-    rows = rows ".long " root ", " file "\n.quad 0, " slot_to_fill(file, name) ", 0, 0\n"
+    add_filling(file, root, slot_to_fill(file, name), 0)
     return
   }
   if (definer < 0 && (file, name) in has_slot && root != file) definer = owner_of[file, name]

@@ -17,7 +17,7 @@ The generated servers no longer avoid such graphs. They then showed that a libra
 A model tester then found that a function in the library's data had the address of its jump, and its own in the library's code (library-function-has-two-addresses).
 If it is inline, all now use the library's. Any other has its jump's address throughout the library.
 
-**What is still open.** A module that overrides such a function has another address for it than the library has. A thread-local, or a variable whose address is in the library's data, is the library's own in all of them. Its address would have to be written into constants, or into the offsets of thread-locals, which lie outside the world.
+**What is still open.** A module that overrides such a function has [another address for it in its own tables](module-callback-has-two-addresses.md). A thread-local, or a variable whose address is in the library's data, is the library's own in all of them. Its address would have to be written into constants, or into the offsets of thread-locals, which lie outside the world.
 
 **Cost.** Such a call takes a few more instructions.
 

@@ -83,14 +83,26 @@ def test_a_library_takes_names_from_the_module_that_loaded_it(servers, compiler,
 
 
 @pytest.mark.parametrize("inline, in_module", [
-    ("inline", "true"), ("inline", "think == idle"), ("", "true"),
-    pytest.param("", "think == idle", marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="a known issue"))])
+    ("inline", "true"), ("inline", "think == idle"), ("", "true"), ("", "think == idle"),
+    pytest.param("", "[] { static void (*volatile own)() = idle; return think == own; }()",
+                 marks=pytest.mark.xfail(strict=True, raises=AssertionError,
+                                         reason="a known issue"))])
 def test_a_function_in_a_librarys_table_has_one_address(servers, inline, in_module):
     both = f"{inline} void idle() {{}} extern void (*think)(); int ask();"
     flags = build(servers, both + "void (*think)() = idle; int ask() { return think == idle; }",
                   both + f'extern "C" int play() {{ return idle(), 10 * ask() + ({in_module}); }}')
     expect_as_plain(servers, flags, "n2 p2")
+
+
+@pytest.mark.parametrize("compiler", ["g++", "clang++-19"])
+def test_only_the_module_that_loaded_the_library_shares_that_address(servers, compiler):
+    both = "int idle() { return N; } extern int (*think)();"
+    flags = build(servers, both + "int (*think)() = idle;", both + """
+        extern "C" int play() {
+          int (*volatile mine)() = idle;
+          return 1000 * (think == mine) + 100 * think() + 10 * mine() + idle();
+        }""", compiler)
+    expect_as_plain(servers, flags, "n2 n1 p1 p2 c2 p1 c1 n1 p1 n2 p2", "l1 l2 p2 p1 c1 c2 l2 p2")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
