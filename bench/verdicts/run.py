@@ -110,11 +110,11 @@ def tickrec(work: Path, *arguments: str) -> Report:
             "seconds": round(time.monotonic() - start, 2), "command": " ".join(arguments)}
 
 
-def record(work: Path, game: str, bug: str) -> None:
+def record(work: Path, game: str, bug: str, press_every: int) -> None:
     seed, last = SESSIONS[game, bug]
     folder = work / "sessions" / f"{game}.{bug}"
     shutil.rmtree(folder, ignore_errors=True)
-    arguments = [work / f"{game}.so", folder, seed, int(bug == "crash"), last]
+    arguments = [work / f"{game}.so", folder, seed, int(bug == "crash"), last, press_every]
     live = subprocess.run([work / "build/server", *map(str, arguments)], capture_output=True,
                           text=True)
     plain = (work.parent / "plain" / f"{game}.{bug}.messages").read_text()
@@ -212,6 +212,8 @@ def main() -> int:
     parser.add_argument("--unrelated", type=int, default=UNRELATED_PAIRS, help="pairs to prove")
     parser.add_argument("--afresh", action="store_true", help="give every command that flag")
     parser.add_argument("--seed", type=int, help="record other sessions, found from this seed")
+    parser.add_argument("--press-every", type=int, default=0, metavar="STEPS",
+                        help="so that sessions have many intervals between checkpoints")
     parser.add_argument("--jobs", type=int, default=min(10, len(os.sched_getaffinity(0))))
     options = parser.parse_args()
     os.nice(5)
@@ -225,7 +227,7 @@ def main() -> int:
     work = options.work.resolve() / f"{options.set.stem}-{prefix.name}"
     os.environ["PATH"] = f"{prefix}/bin:{os.environ['PATH']}"
     build_with_tickrec(prefix, work, patches, options.jobs)
-    list(pool.map(lambda session: record(work, *session), SESSIONS))
+    list(pool.map(lambda session: record(work, *session, options.press_every), SESSIONS))
     rows = list(pool.map(
         lambda case: try_case(work, case, truths[case.patch.name], options.afresh),
         cases_of(patches, truths, options.unrelated)))

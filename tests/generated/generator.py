@@ -8,9 +8,10 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 sys.path.append(str(HERE.parent / "e2e" / "support"))
 from harness import BIN, run  # noqa: E402
-from workshop import Workshop  # noqa: E402
+from workshop import Workshop, checkpoints  # noqa: E402
 
 FIRST_STEP, LAST_STEP = 70, 130
+STEPS_IN_AN_INTERVAL = 30  # So that the plays before and in the window are split.
 SECTIONS = "types", "fields", "code", "create", "step", "show"
 NUMBER = re.compile(r"#(!?\w+)#")
 EXPRESSION = re.compile(r"<\?(\w+): (.*?)\|\|(.*?)\?>", re.S)
@@ -123,7 +124,8 @@ class Game:
         return folder / "game.so"
 
     def record(self, shop: Workshop) -> Path:
-        return shop.play(self.build(shop), LAST_STEP, lead=LAST_STEP - FIRST_STEP)
+        return shop.play(self.build(shop), LAST_STEP, checkpoints(STEPS_IN_AN_INTERVAL, LAST_STEP),
+                         lead=LAST_STEP - FIRST_STEP)
 
     def draw_flags(self) -> list[str]:
         return ["--from", "0"] * (self.random.random() < 0.15)

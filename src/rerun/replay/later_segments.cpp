@@ -80,6 +80,9 @@ std::unique_ptr<LaterSegments> LaterSegments::of(Recording& recording, Replay& r
   } else if (steps.count() >= kFewestSteps) {
     checkpoints = checkpoints_among(recording.pieces_around(steps), steps, kShortestSegment);
   }
+  std::erase_if(checkpoints, [&](const format::Piece& checkpoint) {
+    return Step(checkpoint.steps().first()) > options.last_split;
+  });
   if (checkpoints.empty()) return nullptr;
   return std::make_unique<LaterSegments>(recording, replay, options, std::move(checkpoints));
 }
@@ -95,6 +98,7 @@ LaterSegments::LaterSegments(Recording& recording, Replay& replay, const ReplayO
       options_{.player = options.player,
                .watch = options.watch,
                .drawn = options.drawn,
+               .verify = options.verify,
                .hashes_parts_anew = options.hashes_parts_anew,
                .later_parts_watcher = options.later_parts_watcher},
       most_at_once_(segments_at_once(known_.file->view().size())),

@@ -6,9 +6,7 @@
 namespace tickrec::rerun {
 namespace {
 
-// A pair of builds judges a server's exit and its waits by all that it has seen of the window. So
-// only steps that reach far beyond one are split.
-constexpr uint64_t kFewestSecondsOfAServer = 120;
+constexpr uint64_t kSecondsOfLongSteps = 120;
 
 Trial without_question(const Trial& trial) {
   return {.steps = trial.steps,
@@ -20,6 +18,10 @@ Trial without_question(const Trial& trial) {
 }
 
 }  // namespace
+
+bool is_long(const format::SessionInfo& session, StepRange steps) {
+  return steps.last - steps.first >= kSecondsOfLongSteps * session.steps_per_second();
+}
 
 std::shared_ptr<Induction> Induction::of(const Occasion& occasion, const PatchedStart& start) {
   // An engine's hash covers only what it saves. An older patch keeps its streams outside its world.
@@ -55,10 +57,10 @@ std::optional<Intervals> Induction::intervals_of(StepRange steps) {
 std::optional<Agreement> Induction::ahead(Step last) {
   const format::SessionInfo& session = recording_.session();
   const StepRange steps{start_.step, last};
-  const bool is_long = last - start_.step >= kFewestSecondsOfAServer * session.steps_per_second();
+  // A pair of builds judges a server's exit and its waits by all that it has seen of the window.
   if (last <= start_.step || (std::min(trial_.jobs, usable_processors()) == 1 && !trial_.workers) ||
-      (!is_long && (server_wire::Config::is_a_servers(session.config()) ||
-                    checkpoints_among(recording_, steps).empty())))
+      (!is_long(session, steps) && (server_wire::Config::is_a_servers(session.config()) ||
+                                    checkpoints_among(recording_, steps).empty())))
     return std::nullopt;
   std::optional<Intervals> intervals = intervals_of(steps);
   if (!intervals) return std::nullopt;

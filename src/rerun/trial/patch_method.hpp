@@ -24,6 +24,9 @@ struct PatchedStart {
   std::function<std::vector<Obstacle>(const Report&)> obstacles_behind;
   // Null unless the patch's steps before and after the start can be played interval by interval.
   std::shared_ptr<Induction> induction;
+  // The induction has shown that the patch makes the recorded worlds so far. A play that must show
+  // each step to a check can then be split at them too. The start is a checkpoint.
+  std::optional<Step> alike_until;
   // A graft that opens a room of its own. The same hash then means the same world.
   bool has_recorded_addresses = false;
   bool changes_only_scripts = false;

@@ -124,12 +124,19 @@ class PatchedPair {
 
   void start_patched(const PlayerOptions& player) {
     try {
-      patched_.replay.emplace(
-          recording_.session(), start_.patched, StepRange{start_.patched.step, trial_.steps.last},
-          ReplayOptions{.player = player,
-                        .watch = true,
-                        .watch_once_it_departs = log_stands_in() && !trial_.check,
-                        .verify = false});
+      const StepRange steps{start_.patched.step, trial_.steps.last};
+      ReplayOptions options{.player = player,
+                            .watch = true,
+                            .watch_once_it_departs = log_stands_in() && !trial_.check,
+                            .verify = false};
+      if (start_.alike_until) {
+        options.uses_spare_cores = true;
+        options.last_split = *start_.alike_until;
+        patched_.replay.emplace(recording_, steps, options, &start_.patched.library);
+      }
+      if (!patched_.replay ||
+          patched_.replay->step() != steps.first)  // It may be out of reach now.
+        patched_.replay.emplace(recording_.session(), start_.patched, steps, options);
       if (shares_steps_) {
         patched_.replay->player().world().before_each_step(
             [this](const Answer& answer) { keep_world_if_it_departs(answer); });
