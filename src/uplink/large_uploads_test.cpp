@@ -84,6 +84,24 @@ TEST_F(LargeUploads, APressSendsEachByteOnceAndStripesItsPointsOverOthers) {
   }
 }
 
+TEST_F(LargeUploads, PressesThatShareAShortcutSendOnlyThePointsThatTheyAdd) {
+  room.own_objects = 80;
+  start(9);
+  play(50s);
+  answer_to(press());
+  play(1s);
+  ASSERT_EQ(holds(Hold::SPLITS).size(), 1);
+  sent_bytes = 0;
+  for (int count = 0; count < 4; ++count) {
+    answer_to(press());
+    play(1s);
+  }
+  const std::vector<Held> splits = holds(Hold::SPLITS);
+  ASSERT_EQ(splits.size(), 5);
+  for (const Held& held : splits) EXPECT_FALSE(format::points_of(held.hold).empty());
+  EXPECT_LT(sent_bytes, 2 * checkpoint_bytes());
+}
+
 TEST_F(LargeUploads, InASmallClusterTheHoldersHaveTheStripes) {
   start(3);
   const std::vector<os::Address> holders = press_and_finish();

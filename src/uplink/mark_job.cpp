@@ -335,7 +335,9 @@ std::optional<Hold> MarkJob::draft_window() {
   if (stand_in_) *hold.add_hints() = *stand_in_;
   if (late_shortcut_) hold.set_late_shortcut(late_shortcut_->number());
   choose_splits(window);
-  for (const Step split : split_steps_) hold.add_split_steps(split.number());
+  for (const Step split : split_steps_) {
+    if (split > window.runnable->first) hold.add_split_steps(split.number());
+  }
   hold.set_step_cpu_us(session_.room.step_cpu_us());
 
   record_.set_window_base(window.checkpoint().steps().first());
@@ -353,7 +355,6 @@ void MarkJob::choose_splits(const format::WindowPlan& window) {
   const Piece& ready = record_.has_shortcut() ? record_.shortcut() : window.checkpoint();
   const Step start = late_shortcut_.value_or(Step(ready.steps().first()));
   split_steps_ = context_.splits.choose({start, window.runnable->last});
-  std::erase_if(split_steps_, [&](Step split) { return split <= window.runnable->first; });
 }
 
 std::string MarkJob::reason_for(const format::WindowPlan& window) const {

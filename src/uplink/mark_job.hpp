@@ -78,7 +78,7 @@ class MarkJob {
   os::Time packed_ = started_;             // When the log and the base were there.
   std::optional<Step> late_shortcut_;      // One that the answer did not wait for.
   std::optional<format::Piece> stand_in_;  // For a re-run that cannot wait for it either.
-  std::vector<Step> split_steps_;          // That its window announces.
+  std::vector<Step> split_steps_;          // Its window announces those inside it.
   std::vector<format::Piece> recalled_;  // From the recorders, for a window older than the history.
 };
 

@@ -5,23 +5,26 @@
 
 namespace tickrec::uplink {
 
-PointChain::PointChain(LiveSession& session, History& history, Entry& start,
-                       std::vector<Step> steps)
-    : session_(session),
-      history_(history),
-      start_(start),
-      steps_(std::move(steps)),
-      packing_(session.loop()) {
-  packing_.spawn(pack_all());
+PointChain::PointChain(LiveSession& session, History& history, Entry& start)
+    : session_(session), history_(history), start_(start), packing_(session.loop()) {}
+
+bool PointChain::can_lead_to(const format::Piece& start, const std::vector<Step>& steps) const {
+  const auto [own, other] = std::ranges::mismatch(steps_, steps);
+  return start.objects(0) == start_.entry().piece.objects(0) &&
+         (own == steps_.end() || other == steps.end());
 }
 
-bool PointChain::is_of(const format::Piece& start, const std::vector<Step>& steps) const {
-  return start.objects(0) == start_.entry().piece.objects(0) && steps == steps_;
+void PointChain::extend(const std::vector<Step>& steps) {
+  if (steps.size() <= steps_.size()) return;
+  steps_ = steps;
+  if (!std::exchange(is_packing_, true)) packing_.spawn(pack_all());
 }
 
-os::Task<std::vector<format::Piece>> PointChain::points() {
+os::Task<std::vector<format::Piece>> PointChain::points(size_t count) {
   co_await packing_.join();
-  co_return points_;
+  std::vector<format::Piece> first = points_;
+  first.resize(std::min(count, first.size()));
+  co_return first;
 }
 
 const format::Object* PointChain::find(const ObjectId& id) const {
@@ -39,18 +42,20 @@ os::Task<> PointChain::pack_all() {
   const shared_memory::RoomFeed::ObjectStore store{
       .find = std::bind_front(&PointChain::reader, this),
       .keep = std::bind_front(&PointChain::keep, this)};
-  for (const Step step : steps_) {
+  while (points_.size() < steps_.size()) {
+    const Step step = steps_[points_.size()];
     const format::Piece earlier = points_.empty() ? start_.entry().piece : points_.back();
     auto packed =
         co_await os::attempt(session_.room.pack(format::Piece::SHORTCUT, step, earlier, store));
     if (!packed) {
       log::debug("split point not packed", "step", step, "error", packed.error().what());
-      co_return;
+      break;
     }
     for (const format::Object& object : packed->objects) keep(object);
     if (session_.info.create_us() > 0) format::inherit_remakeable(packed->piece, earlier);
     points_.push_back(std::move(packed->piece));
   }
+  is_packing_ = false;
 }
 
 }  // namespace tickrec::uplink

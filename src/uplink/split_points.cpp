@@ -16,14 +16,15 @@ constexpr uint64_t kMostBytesUnstriped = 8'000'000;
 constexpr uint64_t kMostBytesOnOneHolder = 12'000'000;
 // They wait in memory.
 constexpr uint64_t kMostBytes = 128'000'000;
-// At this rate they take a fourteenth of a small machine's core.
-constexpr double kBytesPerSecond = 6'000'000;
+// At this rate they take a tenth of a small machine's core.
+constexpr double kBytesPerSecond = 8'000'000;
 constexpr double kBytesInBurst = 96'000'000;
 constexpr unsigned kMostUnderWay = 4;
+constexpr unsigned kMostUnderWayIfShared = 16;
 constexpr os::Duration kPatience = 2s;
 constexpr os::Duration kTimeout = 10s;
 // For the next press, when several testers report one moment.
-constexpr os::Duration kKeptFor = 2s;
+constexpr os::Duration kKeptFor = 6s;
 constexpr os::Duration kRestAfterRefusal = 10s;
 
 }  // namespace
@@ -51,13 +52,16 @@ uint64_t SplitPoints::bytes_of(Step start, const std::vector<Step>& points) cons
 }
 
 std::vector<Step> SplitPoints::choose(StepRange steps) {
-  if (under_way_ >= kMostUnderWay) return {};
-  // Marks that share a start share its points, unless the last part would be much longer.
+  // Marks that share a start share its points, unless the window has outgrown their plan.
   if (steps.first == planned_.steps.first && !planned_.points.empty() &&
-      steps.last >= planned_.steps.last &&
-      steps.last - planned_.steps.last <= (planned_.points.front() - steps.first) / 4)
-    return planned_.points;
-  if (bytes_.ready_at() > session_.now()) return {};
+      steps.count() <= planned_.steps.count() * 4 / 3 &&
+      session_.now() < planned_at_ + 2 * kKeptFor)
+    return under_way_ < kMostUnderWayIfShared ? extend_plan(steps.last) : std::vector<Step>();
+  if (under_way_ >= kMostUnderWay || bytes_.ready_at() > session_.now()) {
+    log::info("no split points, since the room has sent many", "step", steps.last);
+    return {};
+  }
+  planned_at_ = session_.now();
   const bool may_stripe =
       session_.now() >= may_stripe_from_ && !object_sender_.pacer().link_is_narrow();
   planned_ = {steps, plan_split_points({
@@ -69,6 +73,17 @@ std::vector<Step> SplitPoints::choose(StepRange steps) {
                          .most_bytes = may_stripe ? kMostBytes : kMostBytesOnOneHolder,
                      })};
   return planned_.points;
+}
+
+// One more point, if the last part has grown to half as long again as the others.
+std::vector<Step> SplitPoints::extend_plan(Step last) {
+  std::vector<Step>& points = planned_.points;
+  const uint64_t part = (points.back() - planned_.steps.first) / points.size();
+  const std::vector<Step> checkpoints = session_.room.checkpoints();
+  const auto next = std::ranges::lower_bound(checkpoints, points.back() + part * 3 / 4);
+  if (last > points.back() + part * 3 / 2 && next != checkpoints.end() && *next + part / 4 < last)
+    points.push_back(*next);
+  return {points.begin(), std::ranges::lower_bound(points, last)};
 }
 
 const format::Object* SplitPoints::find(const ObjectId& id) const {
@@ -83,14 +98,18 @@ const format::Object* SplitPoints::find(const ObjectId& id) const {
 std::shared_ptr<PointChain> SplitPoints::chain_for(const format::Piece& start,
                                                    const std::vector<Step>& steps) {
   std::erase_if(chains_, [](const auto& known) { return known.expired(); });
-  for (const std::weak_ptr<PointChain>& known : chains_) {
-    if (known.lock()->is_of(start, steps)) return known.lock();
+  const auto known = std::ranges::find_if(
+      chains_, [&](const auto& chain) { return chain.lock()->can_lead_to(start, steps); });
+  std::shared_ptr<PointChain> chain = known != chains_.end() ? known->lock() : nullptr;
+  if (!chain) {
+    Entry* const entry = history_.find(start);
+    if (entry == nullptr || !history_.resident().contains(entry->number)) return nullptr;
+    chains_.push_back(chain = std::make_shared<PointChain>(session_, history_, *entry));
   }
-  Entry* const entry = history_.find(start);
-  if (entry == nullptr || !history_.resident().contains(entry->number)) return nullptr;
-  bytes_.spend(session_.now(), static_cast<double>(bytes_of(entry->steps().first, steps)));
-  auto chain = std::make_shared<PointChain>(session_, history_, *entry, steps);
-  chains_.push_back(chain);
+  const Step first(start.steps().first());
+  const uint64_t before = bytes_of(first, chain->steps());
+  chain->extend(steps);
+  bytes_.spend(session_.now(), static_cast<double>(bytes_of(first, chain->steps()) - before));
   return chain;
 }
 
@@ -139,17 +158,20 @@ os::Task<> SplitPoints::hold(SpooledMark mark, format::Piece start, std::vector<
   bool is_striped = false;
   if (bytes > kMostBytesUnstriped && began >= may_stripe_from_) {
     is_striped = co_await stripes.find_holder();
-    if (!is_striped) may_stripe_from_ = session_.now() + kRestAfterRefusal;
+    if (stripes.was_refused()) may_stripe_from_ = session_.now() + kRestAfterRefusal;
   }
   std::shared_ptr<PointChain> chain;
   if (is_striped || bytes <= kMostBytesOnOneHolder) chain = chain_for(start, steps);
   std::vector<format::Piece> points;
-  if (chain) points = co_await chain->points();
+  if (chain) points = co_await chain->points(steps.size());
+  std::erase_if(points, [&](const format::Piece& point) {
+    return point.steps().first() <= mark.asked().first();
+  });
   const os::Time packed = session_.now();
   bool is_held = false;
   if (std::optional<protocol::HoldOrder> order = order_for(mark, start, points);
       order && is_striped) {
-    is_held = co_await stripes.hold(*std::move(order), bytes);
+    is_held = co_await stripes.hold(*std::move(order), bytes, chain->stripes);
   } else if (order) {
     for (const os::Address& holder : holders) order->candidates.emplace_back().set_address(holder);
     const protocol::HoldResult result =
@@ -161,7 +183,7 @@ os::Task<> SplitPoints::hold(SpooledMark mark, format::Piece start, std::vector<
           bytes, "held", is_held, "packing_ms", (packed - began) / 1ms, "holding_ms",
           (session_.now() - packed) / 1ms);
   };
-  is_striped ? tell(log::info) : tell(log::debug);
+  bytes > kMostBytesUnstriped ? tell(log::info) : tell(log::debug);
   --under_way_;
   if (!chain) co_return;
   latest_ = std::move(chain);

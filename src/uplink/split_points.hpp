@@ -35,6 +35,7 @@ class SplitPoints {
 
   std::optional<uint64_t> new_bytes(Step from, Step to) const;
   uint64_t bytes_of(Step start, const std::vector<Step>& points) const;
+  std::vector<Step> extend_plan(Step last);
   std::shared_ptr<PointChain> chain_for(const format::Piece& start, const std::vector<Step>& steps);
   std::vector<os::Address> holders_for(const SpooledMark& mark, const format::Piece& start) const;
   std::optional<protocol::HoldOrder> order_for(const SpooledMark& mark, const format::Piece& start,
@@ -48,6 +49,7 @@ class SplitPoints {
   unsigned under_way_ = 0;
   os::Time may_stripe_from_ = os::Time::min();
   Plan planned_;
+  os::Time planned_at_;
   std::vector<std::weak_ptr<PointChain>> chains_;
   std::shared_ptr<PointChain> latest_;
   os::Timer forgetting_;

@@ -56,7 +56,10 @@ os::Task<bool> Stripes::find_holder() {
   const OfferStripe offer;
   for (const os::Address& holder : holders_) {
     auto reply = co_await os::attempt(protocol::call(host_, holder, offer, kTimeToAnswer));
-    if (!reply || !reply->takes()) continue;
+    if (!reply || !reply->takes()) {
+      if (reply || reply.error().cause() != Cause::kUnavailable) ++refusals_;
+      continue;
+    }
     holder_ = holder;
     ask_neighbours(*reply);
     co_return true;
@@ -91,8 +94,12 @@ os::Task<std::vector<os::Address>> Stripes::takers() {
   co_return takers;
 }
 
-os::Task<bool> Stripes::hold(HoldOrder order, uint64_t bytes) {
-  const std::vector<os::Address> stripes = co_await takers();
+os::Task<bool> Stripes::hold(HoldOrder order, uint64_t bytes, std::vector<os::Address>& chosen) {
+  if (chosen.empty()) {
+    std::vector<os::Address> willing = co_await takers();
+    if (chosen.empty()) chosen = std::move(willing);  // Another mark may have been quicker.
+  }
+  const std::vector<os::Address> stripes = chosen;
   if (stripes.empty()) co_return false;
   const std::vector<format::Piece> points(order.hold.pieces().begin(), order.hold.pieces().end());
   const std::vector<Bytes> objects = new_objects(order.hold);
@@ -129,6 +136,7 @@ os::Task<bool> Stripes::hold(HoldOrder order, uint64_t bytes) {
     }
   }
   if (is_held) co_return true;
+  chosen.clear();
   os::Group<bool, std::vector<os::Address>> withdrawals(host_.loop);
   for (size_t at = 0; at < orders.size(); ++at) {
     withdrawals.add(true, protocol::withdraw_hold(host_, orders[at].hold, secrets[at],

@@ -16,10 +16,13 @@ class Stripes {
 
   // Whether a holder will describe the points. If so, its neighbours are now being asked.
   os::Task<bool> find_holder();
+  // Whether all answered, and none would. Those that were only slow may do next time.
+  bool was_refused() const { return refusals_ == holders_.size(); }
   // `order` is for a hold of purpose SPLITS that has the points, and their start as its hint. Their
-  // `bytes` new bytes go to those that have said yes by now. Re-runs learn of the points at once,
-  // and fetch them as they arrive. Unless all is held, all is withdrawn.
-  os::Task<bool> hold(protocol::HoldOrder order, uint64_t bytes);
+  // `bytes` new bytes go to `chosen`, which if it is empty becomes those that have said yes by now.
+  // Re-runs learn of the points at once, and fetch them as they arrive. Unless all is held, all is
+  // withdrawn, and `chosen` is emptied.
+  os::Task<bool> hold(protocol::HoldOrder order, uint64_t bytes, std::vector<os::Address>& chosen);
 
  private:
   void ask_neighbours(const protocol::OfferStripe::Reply& reply);
@@ -30,6 +33,7 @@ class Stripes {
   const std::vector<os::Address> holders_;
   const std::string own_machine_;
   os::Address holder_;
+  size_t refusals_ = 0;
   std::vector<os::Address> asked_;  // The preferred first.
   os::Group<os::Address, protocol::OfferStripe::Reply> offers_;
 };
