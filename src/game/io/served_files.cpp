@@ -125,7 +125,10 @@ ServedFiles::ServedFiles(Bytes packed) : packed_(std::move(packed)) {
     file.bytes = in.sized();
   }
   for (const ServedFile& file : files_) {
-    for (const std::string& spelling : file.spellings) by_spelling_.emplace(spelling, &file);
+    for (const std::string& spelling : file.spellings) {
+      const ServedFile*& known = by_spelling_[spelling];  // A file may be given by two names.
+      if (known == nullptr || known->kind == kUnchanged) known = &file;
+    }
   }
 }
 

@@ -67,7 +67,7 @@ class Placer {
     served.status.size = given.bytes.size();
     if (file == nullptr) {
       if (add_to_listings(path, DT_REG) || is_named) placed_.changed.push_back(path);
-      if (is_named) placed_.due.push_back(path);
+      (is_named ? placed_.due : unused_).push_back(path);
     } else if (file->unlike.contains(&given) || (is_named && !file->was_read)) {
       served.status.modified_unix_ns += kLaterNs;
       note_change(path, *file, given, is_named);
@@ -93,6 +93,10 @@ class Placer {
     }
     if (placed_.changed.empty() && placed_.notes.empty())
       placed_.notes.emplace_back("Of the given files, none is unlike what the room read.");
+    if (!unused_.empty()) {
+      placed_.notes.push_back(fmt::format("The room never used {} of the given files, such as {}.",
+                                          unused_.size(), printable(unused_.front())));
+    }
     placed_.served = std::make_shared<const FilesToServe>(std::move(packed_));
     return std::move(placed_);
   }
@@ -188,6 +192,7 @@ class Placer {
   PlacedFiles placed_;
   Bytes packed_;
   std::set<std::string> paths_;
+  std::vector<std::string> unused_;  // Of folders.
   std::map<std::string, Bytes> gained_;  // By folder: entries, in any order.
   bool has_any_fit_ = false;
 };
@@ -195,8 +200,10 @@ class Placer {
 }  // namespace
 
 PlacedFiles place_files(Recording& recording, Step last, const GivenFiles& given, bool has_build) {
-  RoomFiles room(given);
+  RoomFiles room(given, {});
   const Step first = read_log(recording, last, room);
+  if (RoomFiles::OtherNames names = room.find_other_names(); !names.empty())
+    read_log(recording, last, room = RoomFiles(given, std::move(names)));
   const std::vector<std::string> folders = folders_for(given, room);
   Placer placer(room);
   for (size_t place = 0; place < given.size(); ++place) {

@@ -47,8 +47,10 @@ std::optional<std::string> folder_by_files(const GivenGroup& group, const RoomFi
   const auto best = std::ranges::max_element(fits, {}, [](auto& fit) { return fit.second; });
   std::vector<std::string> rivals;
   for (const auto& [folder, fit] : fits) {
-    if (fit == best->second)
-      rivals.push_back(group.is_a_folder ? folder : path_within(folder, group.files[0].path));
+    const auto example_in = [&](auto& place) { return path_within(place, group.files[0].path); };
+    if (fit == best->second &&
+        (folder == best->first || !room.are_one_file(example_in(folder), example_in(best->first))))
+      rivals.push_back(group.is_a_folder ? folder : example_in(folder));
   }
   if (rivals.size() == 1) return best->first;
   fail(Cause::kInvalid, "{} could be any of the room's {}. Say which, as in --file {}=NEW",

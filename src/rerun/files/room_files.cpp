@@ -48,7 +48,8 @@ std::string path_within(const std::string& folder, std::string_view path) {
   return game::plain_path((std::filesystem::path(folder) / path).native());
 }
 
-RoomFiles::RoomFiles(const GivenFiles& given) {
+RoomFiles::RoomFiles(const GivenFiles& given, OtherNames other_names)
+    : other_names_(std::move(other_names)) {
   for (const GivenGroup& group : given) {
     for (const GivenFile& file : group.files) by_name_.emplace(last_part_of(file.path), &file);
   }
@@ -74,6 +75,7 @@ void RoomFiles::note_reading(Step step, const Reading& reading) {
     working_folder_ = path_within(working_folder_, reading.path);
     has_changed_folder_ = true;
   }
+  if (kind == kLink) note_link(path_within(working_folder_, reading.path), reading.answer);
   if (reading.path.empty() || (kind != kOpen && kind != kStatus && kind != kAccess &&
                                kind != kBytes && kind != kFolder && kind != kRemove))
     return;
@@ -86,11 +88,55 @@ void RoomFiles::note_reading(Step step, const Reading& reading) {
     return;
   }
   if (kind == kBytes && examples_.size() < kMostExamples) examples_.insert(path);
-  if (!by_name_.contains(last_part_of(path))) return;
-  const auto [entry, is_new] = namesakes_.try_emplace(path);
-  if (is_new) entry->second.first_step = step;
-  entry->second.spellings.insert(spelling);
-  note_file(entry->second, path, reading);
+  if (kind == kStatus) {
+    if (const ingame::FileStatus status = status_in(reading);
+        S_ISREG(status.mode) && status.inode != 0)
+      by_identity_[{status.device, status.inode, status.size, status.modified_unix_ns}].insert(path);
+  }
+  const auto note_as = [&](const std::string& name) {
+    const auto [entry, is_new] = namesakes_.try_emplace(name);
+    if (is_new) entry->second.first_step = step;
+    entry->second.spellings.insert(spelling);
+    note_file(entry->second, name, reading);
+  };
+  if (by_name_.contains(last_part_of(path))) note_as(path);
+  if (const auto others = other_names_.find(path); others != other_names_.end())
+    std::ranges::for_each(others->second, note_as);
+}
+
+// The room may never use the file by its own name.
+void RoomFiles::note_link(const std::string& path, BytesView targets) {
+  std::string reached = path;
+  for (size_t end = 0; (end = targets.find("//")) != targets.npos; targets.remove_prefix(end + 2)) {
+    reached = path_within(std::filesystem::path(reached).parent_path(), targets.substr(0, end));
+    if (reached != path && by_name_.contains(last_part_of(reached)))
+      link_targets_[path].insert(reached);
+  }
+}
+
+RoomFiles::OtherNames RoomFiles::find_other_names() const {
+  OtherNames found = link_targets_;
+  for (const auto& [identity, paths] : by_identity_) {
+    std::set<std::string> namesakes;
+    for (const std::string& path : paths) {
+      if (namesakes_.contains(path)) namesakes.insert(path);
+      if (link_targets_.contains(path))
+        namesakes.insert(link_targets_.at(path).begin(), link_targets_.at(path).end());
+    }
+    for (const std::string& path : paths) {
+      for (const std::string& namesake : namesakes) {
+        if (namesake != path) found[path].insert(namesake);
+      }
+    }
+  }
+  return found;
+}
+
+bool RoomFiles::are_one_file(const std::string& path, const std::string& other) const {
+  const auto leads_to = [this](const std::string& from, const std::string& to) {
+    return other_names_.contains(from) && other_names_.at(from).contains(to);
+  };
+  return path == other || leads_to(path, other) || leads_to(other, path);
 }
 
 void RoomFiles::note_file(File& file, const std::string& path, const Reading& reading) const {
@@ -148,7 +194,7 @@ std::optional<std::string> RoomFiles::twin_of(const std::string& path) const {
   for (const std::string& spelling : found->second.spellings) {
     if (spelling.starts_with('/')) continue;
     for (const auto& [other, file] : namesakes_) {
-      if (other != path && file.spellings.contains(spelling)) return other;
+      if (file.spellings.contains(spelling) && !are_one_file(path, other)) return other;
     }
   }
   return std::nullopt;

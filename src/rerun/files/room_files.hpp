@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <tuple>
 
 #include "base/readings.hpp"
 #include "base/step.hpp"
@@ -34,11 +35,17 @@ class RoomFiles {
     std::set<std::string, std::less<>> names;  // That each of its listings had.
   };
 
-  // `given` must outlive it.
-  explicit RoomFiles(const GivenFiles& given);
+  // By path: the namesakes that are the same file, as through a link or after a folder has moved.
+  using OtherNames = std::map<std::string, std::set<std::string>>;
+
+  // `given` must outlive it. What the room did by one name counts for its `other_names` too.
+  RoomFiles(const GivenFiles& given, OtherNames other_names);
 
   // In order, with set-up's as step 0. Throws kDamaged.
   void note(Step step, BytesView packed_readings);
+
+  OtherNames find_other_names() const;
+  bool are_one_file(const std::string& path, const std::string& other) const;
 
   // Only those that have a given file's name.
   const std::map<std::string, File>& namesakes() const { return namesakes_; }
@@ -55,11 +62,16 @@ class RoomFiles {
 
  private:
   void note_reading(Step step, const Reading& reading);
+  void note_link(const std::string& path, BytesView targets);
   void note_file(File& file, const std::string& path, const Reading& reading) const;
   void note_listing(Step step, const std::string& path, const std::string& spelling,
                     BytesView listing);
 
   std::multimap<std::string_view, const GivenFile*> by_name_;
+  OtherNames other_names_;
+  // By device, inode, size and time of change. An inode alone may pass to another file.
+  std::map<std::tuple<uint64_t, uint64_t, uint64_t, int64_t>, std::set<std::string>> by_identity_;
+  OtherNames link_targets_;
   std::string working_folder_ = "/";
   bool has_changed_folder_ = false;
   std::map<std::string, File> namesakes_;

@@ -131,6 +131,24 @@ def test_every_read_gets_the_new_file_whatever_its_spelling(servers):
         250, 250]
 
 
+@pytest.mark.parametrize("first", [DAMAGE + " < 0", 'streamed("data/other.cfg")'],
+                         ids=["checked", "beside"])
+@pytest.mark.parametrize("later", [
+    'streamed("link.cfg")', 'streamed("current/damage.cfg")',
+    '(rename("data", "moved"), later = streamed("moved/damage.cfg"), rename("moved", "data"), later)'
+], ids=["link", "linked_folder", "moved_folder"])
+def test_and_by_whatever_name(servers, first, later):
+    (servers.folder / "link.cfg").symlink_to("data/damage.cfg")
+    (servers.folder / "current").symlink_to("data")
+    room = Room(servers, first, later, {"data/other.cfg": "0"})
+    room.write({"data/damage.cfg": "25"})
+    assert room.values("--file", "damage.cfg=data/damage.cfg", path="later") == 25
+    if DAMAGE in first or "link" in later:
+        assert changes(room.report("--file", "data")) == (10, {"later": "25"})
+    else:  # Nothing shows that the two folders are one.
+        assert "could be any of the room's" in room.refusal("--file", "data")
+
+
 @pytest.mark.parametrize("start, first_step", [(0, 0), (5, 5), (25, 9)])
 def test_the_patch_plays_from_before_the_first_read_and_no_earlier(servers, start, first_step):
     room = Room(servers, later=DAMAGE)
@@ -170,6 +188,7 @@ def test_files_that_are_as_the_room_read_them_pass_and_the_report_says_so(server
         report = room.report("--file", given, code=OK)
         assert (report["verdict"], report["changed_files"]) == ("identical", [])
         assert said in report["notes_on_files"][0]
+    assert "never used 1 of" in room.report("--file", "data", code=OK)["notes_on_files"][1]
 
 
 def test_an_edit_that_leaves_the_same_state_passes(servers):
