@@ -383,10 +383,7 @@ class TargetComparer {
   bool may_dangle() const { return is_plain() && walk_.graph.was_reached(walk_.id()); }
   bool is_plain() const { return pointer_ == nullptr || !pointer_->original().is_smart_pointer(); }
 
-  bool may_be_stale() const {
-    return may_dangle() || (is_plain() && at_[kOriginal] >= heap_begin() &&
-                            !walk_.worlds[kOriginal].blocks().target_of(at_[kOriginal]));
-  }
+  bool may_be_stale() const { return may_dangle() || (is_plain() && is_freed(kOriginal)); }
 
   // Heaps that have it at one address would have used it again alike.
   bool may_be_reused() const { return may_dangle() && values_[kOriginal] != values_[kPatched]; }
@@ -521,7 +518,15 @@ class TargetComparer {
            std::ranges::any_of(kSides, is_full);
   }
 
+  bool is_freed(Side side) const {
+    return at_[side] >= heap_begin() && !walk_.worlds[side].blocks().target_of(at_[side]);
+  }
+
   void report_rival(const Acquaintance& known) {
+    // With no type, it suits whatever the other world has put in that memory since.
+    if (match_ == nullptr && is_plain() && (is_freed(kOriginal) || is_freed(kPatched)) &&
+        !walk_.builds.program(kOriginal).definition().owns_its_memory)
+      return walk_.is_unsettled("it points to freed memory in one world", texts());
     if (walk_.graph.route(known.rival).is_owned && is_plain()) {
       if (may_dangle()) return note_as_stale();
       // It may have been there all along: no part is kept while the worlds are alike.

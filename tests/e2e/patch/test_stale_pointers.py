@@ -1,4 +1,6 @@
 """A pointer that has outlived its target reads another object by a wrong type."""
+import itertools
+
 import pytest
 
 from workshop import Workshop, edited, world
@@ -61,6 +63,18 @@ def test_nor_does_it_show_a_value_that_is_ignored(shop):
     report = shop.try_patch(game_of("double", "numbers"), "/* more */", "live->hp -= n == 70;",
                             flags=["--ignore", "live.hp"])
     assert report["verdict"] != "differs"
+
+
+def test_nor_does_an_untyped_one_whose_memory_only_the_patch_has_used_again(shop):
+    def game(deletions):
+        return world("void* sent = nullptr; Note *kept = nullptr, *walls[2] = {};", f"""if (n == 70) {{
+            Note* volatile first = new Note{{}}; walls[0] = new Note{{}};
+            Note* volatile second = new Note{{}}; walls[1] = new Note{{}};
+            sent = first, {deletions}, kept = new Note{{7}}; }}""", "struct Note { long a, b; };")
+    builds = shop.build_all(game("delete first, delete second"), game("delete second, delete first"))
+    for original, patch in itertools.permutations(builds):
+        report = shop.json("rerun", shop.play(original, 80), "--build", patch, code=None)
+        assert report["verdict"] == "inconclusive" and "freed memory" in report["reason"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
