@@ -157,7 +157,8 @@ uint64_t bytes_of_places(uint64_t count) {
 Bytes table_of_places(const elf::File& library, const Code& code, std::vector<CallSite> calls,
                       uint64_t unrecorded) {
   elf_version(EV_CURRENT);
-  Bytes image(library.bytes());
+  const PrivateBytes copy(library.shared_bytes());
+  const std::span<char> image = copy.bytes();
   const std::unique_ptr<Elf, int (*)(Elf*)> file(elf_memory(image.data(), image.size()), elf_end);
   const std::unique_ptr<Dwarf, int (*)(Dwarf*)> debug_info(
       dwarf_begin_elf(file.get(), DWARF_C_READ, nullptr), dwarf_end);

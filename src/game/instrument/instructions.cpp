@@ -11,6 +11,9 @@
 namespace tickrec::marks {
 namespace {
 
+constexpr uint64_t kStretchBytes = 16;
+constexpr uint64_t kShortInstructionBytes = 3;  // Compilers' have 4 on average.
+
 elf::Segment code_segment(const elf::File& library, Code::Extent extent) {
   const auto count = std::ranges::count(library.segments(), true, &elf::Segment::is_code);
   if (count == 0 || (count > 1 && extent == Code::Extent::kWhole))
@@ -31,11 +34,21 @@ void for_each_row(const elf::File& library, uint32_t type, const auto& visit) {
 Code::Code(const elf::File& library, Extent extent)
     : extent_(extent), segment_(code_segment(library, extent)) {
   read_symbols_and_pointers(library);
+  instructions_.reserve(segment_.data.size() / kShortInstructionBytes);
   if (is_whole()) {
     decode_whole(library);
   } else {
     decode_functions(library);
+    index_instructions();
     add_unsized(library);
+  }
+}
+
+void Code::index_instructions() {
+  firsts_.clear();
+  for (uint32_t index = 0; index < instructions_.size(); ++index) {
+    const uint64_t address = instructions_[index].address;
+    if (contains(address)) firsts_.resize((address - segment_.address) / kStretchBytes + 1, index);
   }
 }
 
@@ -107,9 +120,17 @@ void Code::add_unsized(const elf::File& library) {
     return;
   for (const auto& [address, instruction] : unsized) instructions_.push_back(instruction);
   std::ranges::sort(instructions_, {}, &Instruction::address);
+  index_instructions();
 }
 
 std::optional<size_t> Code::find(uint64_t address) const {
+  if (const uint64_t stretch = (address - segment_.address) / kStretchBytes;
+      stretch < firsts_.size()) {
+    for (size_t index = firsts_[stretch]; index < size() && (*this)[index].address <= address;
+         ++index) {
+      if ((*this)[index].address == address) return index;
+    }
+  }
   const auto found = std::ranges::lower_bound(instructions_, address, {}, &Instruction::address);
   if (found == end() || found->address != address) return std::nullopt;
   return found - begin();

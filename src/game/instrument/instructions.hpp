@@ -53,6 +53,7 @@ class Code {
   size_t index_of(uint64_t address) const;
 
  private:
+  void index_instructions();
   void read_symbols_and_pointers(const elf::File& library);
   void decode_whole(const elf::File& library);
   std::set<uint64_t> decode_parts(const elf::File& library);
@@ -69,6 +70,8 @@ class Code {
   Extent extent_;
   elf::Segment segment_;
   std::vector<Instruction> instructions_;
+  // For each stretch of the segment: the first instruction from there on. It is only a guess.
+  std::vector<uint32_t> firsts_;
   std::vector<uint64_t> doubtful_, stored_pointers_;
   std::set<uint64_t> functions_, unfollowed_;
   std::map<uint64_t, uint64_t> objects_;  // With their sizes.

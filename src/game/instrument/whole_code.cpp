@@ -119,13 +119,16 @@ std::set<uint64_t> Code::parts_with_data(const std::set<uint64_t>& undecoded) co
 void Code::decode_whole(const elf::File& library) {
   if (const elf::Symbol* counter = library.symbol_named(ingame::kSpinCounterSymbol))
     spin_counter_ = counter->address;
-  const std::set<uint64_t> traced = parts_with_data(decode_parts(library));
+  const std::set<uint64_t> undecoded = decode_parts(library);
+  index_instructions();
+  const std::set<uint64_t> traced = parts_with_data(undecoded);
   if (!traced.empty()) {
     std::erase_if(instructions_,
                   [&](const Instruction& one) { return traced.contains(part_of(one.address)); });
     Tracer tracer(library, *this);
     for (const auto& [address, instruction] : tracer.trace()) instructions_.push_back(instruction);
     std::ranges::sort(instructions_, {}, &Instruction::address);
+    index_instructions();
   }
   for (const Instruction& instruction : instructions_) {
     if (instruction.target != 0) index_of(instruction.target);
