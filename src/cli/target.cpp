@@ -1,5 +1,7 @@
 #include "cli/target.hpp"
 
+#include <fcntl.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/container.hpp"
@@ -10,6 +12,7 @@
 #include "cli/server_library.hpp"
 #include "cli/table.hpp"
 #include "game/loader/definition.hpp"
+#include "rerun/source/build_cache.hpp"
 #include "rerun/source/file_recording.hpp"
 
 namespace tickrec::cli {
@@ -89,6 +92,7 @@ std::unique_ptr<rerun::Recording> confirm(Context& context, const rerun::Recordi
 
 std::unique_ptr<rerun::Recording> Target::find(Context& context) const {
   keep_freed_buffers();
+  rerun::cache_builds_in(cache_folder(context));
   if (!is_hex(name) && std::filesystem::is_directory(name))
     fail(Cause::kInvalid, "{} is a folder; name one file in it, or use 'tickrec batch'",
          printable(name));
@@ -174,13 +178,14 @@ rerun::Cluster cluster_of(Context& context) {
   return cluster;
 }
 
-Bytes read_build(const std::string& given) {
+SharedBytes read_build(const std::string& given) {
   const std::string path = library_of(given);
   if (!std::filesystem::is_regular_file(path)) {
     fail(Cause::kNotFound, "there is no file {}", printable(path));
   }
   limits::check_bytes("the build", std::filesystem::file_size(path), limits::kBuildBytes);
-  Bytes library = read_file(path);
+  SharedBytes library = SharedBytes::read(
+      Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC), "read " + printable(path)).get());
   try {
     const game::Definition definition{elf::File(library)};
   } catch (const Error& error) {

@@ -55,7 +55,7 @@ std::filesystem::path cache_folder(Context& context);
 // It keeps what it fetches only if --cache is given.
 rerun::Cluster cluster_of(Context& context);
 // Throws kInvalid, naming the file, unless it is a game.
-Bytes read_build(const std::string& given);
+SharedBytes read_build(const std::string& given);
 constexpr unsigned kMostJobs = 256;
 // What --jobs asked for, or else the cores that this process may use, and at least two.
 unsigned job_count(std::optional<uint64_t> asked);

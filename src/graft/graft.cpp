@@ -69,7 +69,8 @@ struct Graft::Parts {
   bool changes_anything = true;
   bool may_change_step_0 = true;
   bool changes_only_assets = false;
-  Bytes library, load_probe;
+  SharedBytes library;
+  Bytes load_probe;
 };
 
 Graft::Parts::Parts(const types::Program& recorded_program, const types::Program& patched,
@@ -120,7 +121,7 @@ Graft::Parts::Parts(const types::Program& recorded_program, const types::Program
   }
   findings.obstacles = in_order(std::move(findings.obstacles));
   try {
-    if (findings.obstacles.empty()) library = relink(*placement);
+    if (findings.obstacles.empty()) library = SharedBytes::for_processes(relink(*placement));
   } catch (const Error& error) {
     if (error.cause() != Cause::kRefused) throw;
     findings.obstacles.push_back(
@@ -143,7 +144,7 @@ Graft::~Graft() = default;
 
 const std::vector<Obstacle>& Graft::obstacles() const { return parts_->findings.obstacles; }
 bool Graft::depends_on_world() const { return parts_->placement && parts_->changes_anything; }
-const Bytes& Graft::library() const { return parts_->library; }
+const SharedBytes& Graft::library() const { return parts_->library; }
 const Bytes& Graft::load_probe() const { return parts_->load_probe; }
 bool Graft::may_change_step_0() const { return parts_->may_change_step_0; }
 bool Graft::changes_only_assets() const { return parts_->changes_only_assets; }

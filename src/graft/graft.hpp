@@ -41,7 +41,7 @@ class Graft {
   // An ordinary game's library, with the patch's symbols and debug information at their new
   // addresses. game::Game, types::Program and a debugger take it like any other, and it resumes
   // the recorded build's worlds. Empty if there are obstacles().
-  const Bytes& library() const;
+  const SharedBytes& library() const;
 
   // Whether the constructors or create() can reach anything that the patch changes. If so, the
   // caller must have library() make step 0, and report other_set_up() unless it has the live hash.

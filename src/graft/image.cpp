@@ -75,6 +75,10 @@ Bytes Image::file() && {
   sections_[names].contents = section_names_;
 
   Bytes file;
+  uint64_t about = 0;
+  for (const Segment& segment : segments_) about += segment.contents.size() + ingame::kPageBytes;
+  for (const Section& section : sections_) about += section.contents.size() + ingame::kPageBytes;
+  file.reserve(about);
   const auto append = [&](BytesView bytes, uint64_t unit, uint64_t remainder = 0) {
     file.append((remainder - file.size()) % unit, '\0').append(bytes);
     return file.size() - bytes.size();
@@ -105,6 +109,7 @@ Bytes Image::file() && {
     } else if (header.sh_type != SHT_NULL) {
       header.sh_offset = append(contents, sizeof(uint64_t));
       header.sh_size = contents.size();
+      Bytes().swap(contents);
     }
     sections.push_back(header);
   }

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "graft/outline.hpp"
+#include "state/types/frame_tables.hpp"
 #include "state/types/orderings.hpp"
 
 namespace tickrec::graft {
@@ -104,13 +105,9 @@ void suspect_held_functions(const Placement& placement, const Changes& changes,
   }
 }
 
-}  // namespace
-
-void check_table_orders(const Placement& placement, const Changes& changes, Findings& findings) {
+void check_against(const std::map<std::string, Table>& before, const types::DebugIndex& index,
+                   const Placement& placement, const Changes& changes, Findings& findings) {
   const Patch& patch = placement.patch();
-  const auto before = tables_of(placement.recorded().program());
-  if (before.empty()) return;
-  const types::DebugIndex index(patch.file());
   Disassembly code(patch);
   for (const auto& [kind, named] : tables_of(patch.program())) {
     const auto& [table, name] = named;
@@ -142,6 +139,19 @@ void check_table_orders(const Placement& placement, const Changes& changes, Find
       continue;
     findings.obstacles.push_back(obstacle);
   }
+}
+
+}  // namespace
+
+void check_table_orders(const Placement& placement, const Changes& changes, Findings& findings) {
+  const auto before = tables_of(placement.recorded().program());
+  if (before.empty()) return;
+  const auto check = [&](const types::DebugIndex& index) {
+    check_against(before, index, placement, changes, findings);
+  };
+  const types::Program& patched = placement.patch().program();
+  const types::FrameTables* const frames = patched.types().frames();  // They keep an index.
+  frames != nullptr ? frames->with_index(check) : check(types::DebugIndex(patched.file()));
 }
 
 }  // namespace tickrec::graft

@@ -173,9 +173,9 @@ os::Task<> WorldMaker::make(World& world, const MakeChunks& request) {
 
   const std::shared_ptr<rerun::WorldFile> file = take_file(session.world_bytes());
   const std::function<void()> create = [&] {
-    std::promise<Bytes> library;
+    std::promise<SharedBytes> library;
     library.set_value(format::unpack_build(build, format::DebugInfo::kWithout, content_of));
-    std::future<Bytes> unpacked = library.get_future();
+    std::future<SharedBytes> unpacked = library.get_future();
     try {
       rerun::create_step_0(session, format::load_readings(session.set_up_readings(), content_of),
                            unpacked, file);

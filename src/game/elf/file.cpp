@@ -56,7 +56,7 @@ void unpack_relocations(BytesView packed, std::vector<uint64_t>& words) {
 
 }  // namespace
 
-File::File(Bytes bytes) : bytes_(std::move(bytes)) {
+File::File(SharedBytes bytes) : bytes_(std::move(bytes)) {
   const Elf64_Ehdr header = read_header(bytes_);
   for (const auto& segment : segment_headers(bytes_)) {
     if (segment.p_type != PT_LOAD) continue;

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/bytes.hpp"
+#include "base/shared_bytes.hpp"
 
 namespace tickrec::elf {
 
@@ -53,11 +53,12 @@ struct Import {
 class File {
  public:
   // Throws kInvalid if `bytes` is anything else, or is cut short.
-  explicit File(Bytes bytes);
+  explicit File(SharedBytes bytes);
   File(const File&) = delete;
   File& operator=(const File&) = delete;
 
   BytesView bytes() const { return bytes_; }
+  const SharedBytes& shared_bytes() const { return bytes_; }
   const std::vector<Segment>& segments() const { return segments_; }
   const std::vector<Section>& sections() const { return sections_; }
   const Section* section(std::string_view name) const;
@@ -84,7 +85,7 @@ class File {
   void read_symbols();
   void name_gates(uint64_t first_gate);
 
-  Bytes bytes_;
+  SharedBytes bytes_;
   std::vector<Segment> segments_;
   std::vector<Section> sections_;
   std::vector<Symbol> symbols_;

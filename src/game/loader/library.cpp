@@ -1,6 +1,7 @@
 #include "game/loader/library.hpp"
 
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <link.h>
 #include <sys/mman.h>
 
@@ -38,7 +39,13 @@ elf::File read_library(const std::filesystem::path& path) {
   std::error_code missing;
   const uint64_t size = std::filesystem::file_size(path, missing);
   if (!missing) limits::check_bytes("the game's library", size, limits::kBuildBytes);
-  return about(path, [&] { return elf::File(read_file(path)); });
+  // A re-run's file has no name by which it could be written over.
+  const bool is_mapped = !missing && size >= SharedBytes::kLargeBytes &&
+                         std::filesystem::hard_link_count(path, missing) == 0;
+  return about(path, [&] {
+    if (!is_mapped) return elf::File(read_file(path));
+    return elf::File(SharedBytes::map({open(path.c_str(), O_RDONLY | O_CLOEXEC), "open the game"}));
+  });
 }
 
 bool is_loaded(const std::string& path) {

@@ -33,7 +33,7 @@ class CommitSearch {
  private:
   struct Built {
     Commit commit;
-    Bytes library;
+    SharedBytes library;
     WindowPlay play;
   };
 
@@ -58,7 +58,7 @@ class CommitSearch {
           first);
       return false;
     }
-    const Bytes bad_library = bad_.library;
+    const SharedBytes bad_library = bad_.library;
     const auto outcome = outcome_of(good.id);
     if (outcome == kSkipped) {
       result_.reason = "The good commit could not be judged.";
@@ -306,8 +306,8 @@ class CommitSearch {
   const Ends& ends_;
   WorkTree& tree_;
   bool is_confirmation_ = false;
-  std::map<std::string, Bytes> libraries_;  // That an earlier search has built, by commit.
-  Built bad_;                               // The earliest so far.
+  std::map<std::string, SharedBytes> libraries_;  // That an earlier search has built, by commit.
+  Built bad_;                                     // The earliest so far.
   std::map<std::string, Built> good_;
   std::map<std::string, Step> failures_;  // Where each first failed its check or stopped.
   Bisection result_;

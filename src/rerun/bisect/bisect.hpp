@@ -19,7 +19,7 @@ struct BisectOptions {
   std::string good, bad;  // As git names them.
   // Builds what is checked out, and gives the library. Throws kInvalid or kNotFound if that commit
   // has none.
-  std::function<Bytes(const Commit&)> build;
+  std::function<SharedBytes(const Commit&)> build;
   std::function<void(const TriedCommit&)> on_tried;
   unsigned jobs = 1;  // How many variations of the inputs may play at once.
 };

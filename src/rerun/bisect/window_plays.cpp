@@ -42,7 +42,7 @@ WindowPlays::WindowPlays(Recording& recording, Trial trial, std::vector<std::str
   if (trial_.check) const Check check(*trial_.check);
 }
 
-WindowPlay WindowPlays::play(const Bytes& library) {
+WindowPlay WindowPlays::play(const SharedBytes& library) {
   if (!trial_.recorded_start) trial_.recorded_start = find_recorded_start(recording_, trial_);
   Trial trial = trial_of(library);
   trial.may_play_from_step_0 = false;
@@ -57,7 +57,8 @@ WindowPlay WindowPlays::play(const Bytes& library) {
   return {unless_diverged(run_trial(recording_, trial))};
 }
 
-std::optional<Report> WindowPlays::play_on(const Snapshot& converted, const Bytes& library) const {
+std::optional<Report> WindowPlays::play_on(const Snapshot& converted,
+                                           const SharedBytes& library) const {
   const Trial trial = trial_of(library);
   return despite_interruptions([&]() -> std::optional<Report> {
     Occasion occasion(recording_, trial);
@@ -80,7 +81,7 @@ std::vector<std::string> WindowPlays::other_set_up(const WindowPlay& play) const
   });
 }
 
-void WindowPlays::with_run(const Bytes& library,
+void WindowPlays::with_run(const SharedBytes& library,
                            const std::function<void(const Trial&, const PatchRun&)>& play) const {
   if (!renames_in(library).empty()) return;
   Trial trial = trial_of(library);
@@ -101,8 +102,8 @@ void WindowPlays::with_run(const Bytes& library,
   }
 }
 
-std::optional<FailedPlay> WindowPlays::find_failing_variation(const Bytes& library, Step failure,
-                                                              unsigned jobs) const {
+std::optional<FailedPlay> WindowPlays::find_failing_variation(const SharedBytes& library,
+                                                              Step failure, unsigned jobs) const {
   std::optional<FailedPlay> found;
   with_run(library, [&](Trial trial, const PatchRun& run) {
     if (run.report.subject().first_failure()) return;
@@ -115,7 +116,8 @@ std::optional<FailedPlay> WindowPlays::find_failing_variation(const Bytes& libra
   return found;
 }
 
-std::optional<bool> WindowPlays::fails(const Bytes& library, const FailedPlay& variation) const {
+std::optional<bool> WindowPlays::fails(const SharedBytes& library,
+                                       const FailedPlay& variation) const {
   std::optional<bool> result;
   with_run(library, [&](const Trial& trial, const PatchRun& run) {
     if (run.report.steps.first <= variation.first && !run.report.subject().first_failure())
@@ -133,13 +135,13 @@ std::optional<WindowPlays> WindowPlays::from_step_0() const {
   return WindowPlays(recording_, std::move(trial), renames_);
 }
 
-Trial WindowPlays::trial_of(const Bytes& library) const {
+Trial WindowPlays::trial_of(const SharedBytes& library) const {
   Trial trial = trial_;
   trial.patched = library;
   return trial;
 }
 
-std::vector<std::string> WindowPlays::renames_in(const Bytes& library) const {
+std::vector<std::string> WindowPlays::renames_in(const SharedBytes& library) const {
   std::vector<std::string> found;
   const types::Program program(library);
   for (const std::string& text : renames_) {

@@ -21,9 +21,9 @@ class WindowPlays {
   WindowPlays(Recording& recording, Trial trial, std::vector<std::string> renames);
 
   // By a graft, or else on a converted world, or else from step 0.
-  WindowPlay play(const Bytes& library);
+  WindowPlay play(const SharedBytes& library);
   // By a graft onto the world that was converted for another build. Nothing if that is not safe.
-  std::optional<Report> play_on(const Snapshot& converted, const Bytes& library) const;
+  std::optional<Report> play_on(const Snapshot& converted, const SharedBytes& library) const;
   // From now on only a build's check and its stop matter, so a converted world may be played alone,
   // and its report then has no difference. `original` is from an earlier report of these steps.
   void stop_comparing(Side original) { original_ = std::move(original); }
@@ -33,10 +33,10 @@ class WindowPlays {
 
   // For a build that passes the recorded inputs: a variation of them, as a proof makes, in which it
   // fails as the original does in `failure`. Nothing if none is found, or they cannot be played.
-  std::optional<FailedPlay> find_failing_variation(const Bytes& library, Step failure,
+  std::optional<FailedPlay> find_failing_variation(const SharedBytes& library, Step failure,
                                                    unsigned jobs) const;
   // Nothing if it cannot be played.
-  std::optional<bool> fails(const Bytes& library, const FailedPlay& variation) const;
+  std::optional<bool> fails(const SharedBytes& library, const FailedPlay& variation) const;
 
   // The same from step 0, where each build makes its own world. Nothing if that step is not kept.
   std::optional<WindowPlays> from_step_0() const;
@@ -45,11 +45,11 @@ class WindowPlays {
   StepRange steps() const { return trial_.steps; }
 
  private:
-  Trial trial_of(const Bytes& library) const;
+  Trial trial_of(const SharedBytes& library) const;
   // Gives `play` a run of the build, unless it needs a converted world or a rename.
-  void with_run(const Bytes& library,
+  void with_run(const SharedBytes& library,
                 const std::function<void(const Trial&, const PatchRun&)>& play) const;
-  std::vector<std::string> renames_in(const Bytes& library) const;
+  std::vector<std::string> renames_in(const SharedBytes& library) const;
   std::optional<WindowPlay> play_converted(const Trial& trial) const;
   Report play_from(PatchedStart start, const Occasion& occasion) const;
   std::optional<Report> play_alone(const PatchedStart& start, const Occasion& occasion) const;

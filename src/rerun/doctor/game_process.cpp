@@ -37,7 +37,7 @@ rerun::PlayerOptions options_for(GameProcess::Setting setting, os::Duration step
 GameProcess::GameProcess(const types::Program& program, Setting setting, os::Duration step_timeout,
                          const std::vector<std::string>& allowed)
     : program_(program), player_(options_for(setting, step_timeout, allowed)) {
-  player_.load(program.file().bytes());
+  player_.load(program.file().shared_bytes());
 }
 
 void GameProcess::create(uint64_t seed, BytesView config, Readings readings) {

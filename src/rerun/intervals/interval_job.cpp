@@ -173,7 +173,9 @@ Bytes pack_for_workers(BytesView library) {
   return format::compress(format::without_debug_info(library));
 }
 
-Bytes unpack_on_worker(BytesView body) { return format::decompress(body, limits::kBuildBytes); }
+SharedBytes unpack_on_worker(BytesView body) {
+  return SharedBytes::for_processes(format::decompress(body, limits::kBuildBytes));
+}
 
 std::vector<Step> checkpoints_among(Recording& recording, StepRange steps) {
   const bool is_in_window =

@@ -24,7 +24,7 @@ struct IntervalWorkers {
 
 // The patch's library in a Query::body, and out of it. The second throws kDamaged.
 Bytes pack_for_workers(BytesView library);
-Bytes unpack_on_worker(BytesView body);
+SharedBytes unpack_on_worker(BytesView body);
 
 struct Intervals {
   StepRange steps;

@@ -130,14 +130,14 @@ class Walker {
     return {.step = world.step,
             .hash = world.hash,
             .world = world.file,
-            .library = Bytes(builds_.library),
+            .library = builds_.library,
             .log_cursor = LogCursor(recording_, recording_.plan(steps_), world.step),
             .seed = recording_.session().seed()};
   }
 
   BareWorld open_room() {
     const Replay opened(recording_.session(),
-                        {.library = Bytes(builds_.library),
+                        {.library = builds_.library,
                          .log_cursor = LogCursor({{.readings = recording_.set_up_readings()}}),
                          .seed = recording_.session().seed()},
                         {}, {.player = builds_.patch_player, .verify = false});

@@ -8,7 +8,7 @@
 namespace tickrec::rerun {
 
 struct IntervalBuilds {
-  BytesView library;  // The patch's, linked for the worlds that it is to play.
+  SharedBytes library;  // The patch's, linked for the worlds that it is to play.
   PlayerOptions patch_player;
   PlayerOptions original_player;
 };

@@ -52,7 +52,7 @@ void convert_world_file(const Conversion& order, game::Game& game, BytesView lib
     done += count;
   }
   const BytesView recorded = BytesView(file).substr(0, order.world_bytes());
-  types::Program original(file.substr(order.world_bytes(), order.library_bytes()));
+  types::Program original(Bytes(file.substr(order.world_bytes(), order.library_bytes())));
   for (const std::string& rename : order.renames()) original.rename(types::Rename::parse(rename));
   const types::Program later{Bytes(library)};
   types::FirstValues first_values;

@@ -79,7 +79,7 @@ std::optional<PlayedPiece> play_piece(Recording& recording, Trial trial, bool fo
 
 PlayedSteps play_asked_intervals(Recording& recording, const Trial& trial, const IntervalPlay& play,
                                  const PlayWatcher& watcher) {
-  const Bytes library = unpack_on_worker(trial.patched.value_or(""));
+  const SharedBytes library = unpack_on_worker(trial.patched.value_or(SharedBytes()));
   PlayerOptions patch_player = trial.player;
   patch_player.is_patch = true;
   patch_player.allowed_imports = imports_allowed_in(recording.session());

@@ -38,7 +38,7 @@ class LaterSegments {
 
   Recording& recording_;
   const Step last_;
-  const Bytes library_;
+  const SharedBytes library_;
   const std::shared_ptr<const Bytes> first_answers_;
   const std::shared_ptr<const types::Program> program_;
   const KnownWorld known_;  // The replay's own checkpoint.

@@ -5,6 +5,7 @@
 #include "base/limits.hpp"
 #include "base/log.hpp"
 #include "format/stored_readings.hpp"
+#include "rerun/replay/large_build.hpp"
 #include "rerun/replay/remake.hpp"
 
 namespace tickrec::rerun {
@@ -75,10 +76,11 @@ format::Manifest read_manifest(const format::Piece& checkpoint, BytesView conten
   return manifest;
 }
 
-Bytes unpack_library(Recording& recording, const format::Piece& build, format::DebugInfo debug_info,
-                     Objects& objects) {
+SharedBytes unpack_library(Recording& recording, const format::Piece& build,
+                           format::DebugInfo debug_info, Objects& objects) {
   const format::BuildManifest manifest = format::parse_build(
       BuildId(recording.session().build()), objects.at(ObjectId(build.objects(0))).content());
+  if (is_large(manifest)) return large_library(recording, build, manifest, debug_info);
   std::vector<protocol::Wanted> wanted;
   for (const ObjectId& id : format::build_objects(manifest, debug_info)) {
     if (!objects.contains(id)) wanted.push_back({id, build.bytes() / build.objects_size()});
@@ -225,7 +227,7 @@ class Opener {
     if (library_ && std::ranges::all_of(plan_.build->objects(), has_arrived))
       give_library(unpack_library(recording_, *plan_.build, format::DebugInfo::kWithout, objects_));
   }
-  void give_library(const Bytes& library) {
+  void give_library(const SharedBytes& library) {
     if (library_) std::exchange(library_, std::nullopt)->set_value(library);
   }
 
@@ -242,7 +244,7 @@ class Opener {
   }
 
   // In the very file that the game will play from.
-  KnownWorld remake(const Bytes& library, const std::shared_ptr<WorldFile>& world) {
+  KnownWorld remake(const SharedBytes& library, const std::shared_ptr<WorldFile>& world) {
     give_library(library);
     if (!remaking_.get() || world->view().size() > manifest_.world_bytes) {
       world->clear(manifest_.world_bytes);
@@ -253,13 +255,13 @@ class Opener {
   }
 
   // The window's first part checks what no part touches, and the others join it by their hashes.
-  std::unique_ptr<Pager> start_paging(const Bytes& library, WorldFile& world) const {
+  std::unique_ptr<Pager> start_paging(const SharedBytes& library, WorldFile& world) const {
     Pager::Options options{.patience = patience_, .checks_the_rest = !is_split_point_};
     if (time_to_remake_) {
       options.remake = [&recording = recording_, library, checkpoint = checkpoint_,
                         manifest = manifest_] {
         const auto file = std::make_shared<WorldFile>();
-        std::promise<Bytes> given;
+        std::promise<SharedBytes> given;
         given.set_value(library);
         return remake_step_0(recording, given.get_future(), file).get()
                    ? as_step_0(file, checkpoint, manifest)
@@ -282,7 +284,8 @@ class Opener {
   std::set<ObjectId> optional_;           // Fetched along, for later parts of the window.
   Objects objects_;
   std::future<bool> remaking_;
-  std::optional<std::promise<Bytes>> library_;  // That waits for it, so it must be destroyed first.
+  std::optional<std::promise<SharedBytes>>
+      library_;  // That waits for it, so it must be destroyed first.
   format::Manifest manifest_;
   std::optional<Restorer> restorer_;
 };
@@ -299,7 +302,7 @@ Opening open_steps(Recording& recording, StepRange steps, format::DebugInfo debu
   }
 }
 
-Bytes fetch_library(Recording& recording, StepRange steps) {
+SharedBytes fetch_library(Recording& recording, StepRange steps) {
   const format::Piece build = recording.plan(steps).build.value();
   Objects objects;
   recording.fetch_all(

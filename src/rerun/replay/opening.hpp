@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/shared_bytes.hpp"
 #include "format/build.hpp"
 #include "rerun/process/world_file.hpp"
 #include "rerun/replay/pager.hpp"
@@ -11,7 +12,7 @@ namespace tickrec::rerun {
 struct Opening {
   Step step;       // Of the checkpoint that is now in the world.
   StateHash hash;  // That the world must have.
-  Bytes library;
+  SharedBytes library;
   LogCursor log_cursor;
   std::unique_ptr<Pager> pager;              // If some of the world is still absent.
   std::optional<format::Manifest> manifest;  // Of the checkpoint, if it came from one.
@@ -35,7 +36,7 @@ Opening open_steps(Recording& recording, StepRange steps, format::DebugInfo debu
                    Restoring restoring = Restoring::kWhole);
 
 // The build alone, with its debug information. Throws as open_steps() does.
-Bytes fetch_library(Recording& recording, StepRange steps);
+SharedBytes fetch_library(Recording& recording, StepRange steps);
 
 // About how much processor time open_steps() takes on demand, near the recorders, with no cache.
 os::Duration time_to_open(Recording& recording, StepRange steps);

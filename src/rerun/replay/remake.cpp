@@ -18,7 +18,7 @@ constexpr os::Duration kTimePerWorldMb = 400us;
 }  // namespace
 
 void create_step_0(const format::SessionInfo& session, BytesView readings,
-                   std::future<Bytes>& library, const std::shared_ptr<WorldFile>& file) {
+                   std::future<SharedBytes>& library, const std::shared_ptr<WorldFile>& file) {
   constexpr std::string_view kOccasion = "while creating its world";
   Player maker({.start_timeout = 2s + 10 * std::chrono::microseconds(session.create_us()),
                 .may_write_file = true},
@@ -79,7 +79,7 @@ std::optional<os::Duration> time_to_remake(Recording& recording, const format::P
   return time;
 }
 
-std::future<bool> remake_step_0(Recording& recording, std::future<Bytes> library,
+std::future<bool> remake_step_0(Recording& recording, std::future<SharedBytes> library,
                                 std::shared_ptr<WorldFile> file) {
   const auto succeeds = [](const auto& work) {
     try {

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "base/shared_bytes.hpp"
 #include "rerun/replay/restorer.hpp"
 #include "rerun/source/recording.hpp"
 
@@ -19,11 +20,11 @@ std::vector<protocol::Wanted> objects_of(const format::SessionInfo& session,
 
 // Has a sandboxed process make step 0 in `file`. That has ended when this returns or throws.
 void create_step_0(const format::SessionInfo& session, BytesView readings,
-                   std::future<Bytes>& library, const std::shared_ptr<WorldFile>& file);
+                   std::future<SharedBytes>& library, const std::shared_ptr<WorldFile>& file);
 // Has a sandboxed process make step 0 in `file`, while the caller goes on. The process and its
 // memory are got ready while the library is still on its way. The result is false if the game fails
 // or no library comes, and `file` then has any bytes. The recording must outlive it.
-std::future<bool> remake_step_0(Recording& recording, std::future<Bytes> library,
+std::future<bool> remake_step_0(Recording& recording, std::future<SharedBytes> library,
                                 std::shared_ptr<WorldFile> file);
 // Tells which keys of `checkpoint` such a file should have. Nothing is checked yet.
 KnownWorld as_step_0(std::shared_ptr<WorldFile> file, const format::Piece& checkpoint,

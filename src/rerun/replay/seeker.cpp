@@ -50,7 +50,7 @@ void Seeker::scout_to(Step step) {
 }
 
 void Seeker::keep(Snapshot snapshot) {
-  const uint64_t bytes = snapshot.world->view().size() + snapshot.library.size();
+  const uint64_t bytes = snapshot.world->view().size();
   if (snapshots_.size() * bytes > kMostSnapshotBytes) {
     size_t index = 0;
     std::erase_if(snapshots_, [&](const Snapshot&) { return index++ % 2 == 1; });

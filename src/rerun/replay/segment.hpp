@@ -16,7 +16,7 @@ class Segment {
     format::Manifest manifest;
     Objects objects;                 // All that it needs beside `known`.
     std::deque<StepRecord> records;  // From its step to the last of the segment.
-    Bytes library;
+    SharedBytes library;
     KnownWorld known;
     std::shared_ptr<const Bytes> first_answers;
     std::shared_ptr<const types::Program> program;  // If it has a watcher.

@@ -79,9 +79,9 @@ Obstacle unknown_set_up(const Occasion& occasion) {
 // step 0 that both builds make.
 Step0 shared_step_0(const Programs& programs, const Occasion& occasion) {
   const auto& [base, grafted] = programs;
-  auto opening = open_room(Bytes(base->file().bytes()), occasion.recording, occasion.trial.player);
+  auto opening = open_room(base->file().shared_bytes(), occasion.recording, occasion.trial.player);
   auto theirs =
-      open_room(Bytes(grafted->file().bytes()), occasion.recording, occasion.patch_player).get();
+      open_room(grafted->file().shared_bytes(), occasion.recording, occasion.patch_player).get();
   auto ours = opening.get();
   if (ours && theirs) ours->program = base, theirs->program = grafted;  // To read their types once.
   if (!ours && !occasion.recording.session().parent_session().empty())
@@ -131,7 +131,7 @@ std::optional<Snapshot> take_over(Snapshot world, std::shared_ptr<const types::P
     if (!swapped.obstacles.empty()) return std::nullopt;
     world = std::move(swapped.snapshot);
   }
-  world.library = grafted->file().bytes();
+  world.library = grafted->file().shared_bytes();
   world.program = std::move(grafted);
   return world;
 }
@@ -164,7 +164,7 @@ std::vector<Obstacle> obstacles_behind(const Report& report, const graft::Graft&
 
 }  // namespace
 
-std::future<std::optional<Snapshot>> open_room(const Bytes& library, Recording& recording,
+std::future<std::optional<Snapshot>> open_room(const SharedBytes& library, Recording& recording,
                                                const PlayerOptions& player) {
   Snapshot room{.library = library,
                 .log_cursor = LogCursor({{.readings = recording.set_up_readings()}}),
@@ -219,7 +219,11 @@ std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion)
                          obstacle_of);
   if (!loads_alike(base, *graft, occasion)) found.push_back(obstacle_of(graft::other_load()));
   std::shared_ptr<const types::Program> grafted;
-  if (graft->obstacles().empty()) grafted = std::make_shared<types::Program>(graft->library());
+  if (graft->obstacles().empty()) grafted = types::Program::of(graft->library());
+  // Those of a large build take seconds, and nearly every report needs them.
+  std::shared_future<void> reading;
+  if (grafted && graft->library().size() >= SharedBytes::kLargeBytes && occasion.trial.jobs > 1)
+    reading = std::async(std::launch::async, [grafted] { grafted->types(); });
   std::shared_future<Step0> step_0;
   if (grafted && !occasion.trial.has_passed_window &&
       (swapped ? swapped->obstacles.empty() : graft->may_change_step_0())) {
@@ -255,7 +259,7 @@ std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion)
       [graft](const elf::Symbol& variable) { return graft->is_near_a_change(variable); },
       [graft](const elf::Symbol& guard) { return graft->may_change_initialiser(guard); },
       start.induction};
-  start.obstacles_behind = [&occasion, graft, patch, step_0,
+  start.obstacles_behind = [&occasion, graft, patch, step_0, reading,
                             program = base.program](const Report& report) {
     return obstacles_behind(report, *graft, patch, step_0, occasion);
   };

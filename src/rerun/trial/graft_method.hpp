@@ -7,7 +7,7 @@
 namespace tickrec::rerun {
 
 // Step 0 of the session, as that build makes it. Nothing if it cannot.
-std::future<std::optional<Snapshot>> open_room(const Bytes& library, Recording& recording,
+std::future<std::optional<Snapshot>> open_room(const SharedBytes& library, Recording& recording,
                                                const PlayerOptions& player);
 
 // A PatchMethod. The patch's code plays on from the recorded world, which stays as it is.

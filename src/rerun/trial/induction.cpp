@@ -46,7 +46,7 @@ std::optional<Intervals> Induction::intervals_of(StepRange steps) {
   if (!outside_) outside_.emplace(*patch_, patch_player_, *graft_);
   if (outside_->may_be_unseen()) return std::nullopt;
   return Intervals{.steps = steps,
-                   .builds = {graft_->file().bytes(), outside_->player(), trial_.player},
+                   .builds = {graft_->file().shared_bytes(), outside_->player(), trial_.player},
                    .decodes_inputs = decodes_inputs_,
                    .trail = Trail(trial_.cache, recording_.session().id()),
                    .cores = trial_.jobs,
@@ -85,7 +85,7 @@ Snapshot Induction::recorded_world_of(const Agreement& agreement, Step last) con
   return {.step = step,
           .hash = hash,
           .world = file,
-          .library = Bytes(recorded_->file().bytes()),
+          .library = recorded_->file().shared_bytes(),
           .log_cursor = LogCursor(recording_, recording_.plan({step, last}), step),
           .program = recorded_};
 }

@@ -80,7 +80,9 @@ void SideBySide::compare(const std::vector<types::Difference>& other_reasons) {
   }
 
   const Step step = found.since_first_step ? report_.steps.first : patched_.step();
-  found.values.insert(found.values.end(), other_reasons.begin(), other_reasons.end());
+  // A message says more than the rest of a long list.
+  found.values.insert(found.more_values ? found.values.begin() : found.values.end(),
+                      other_reasons.begin(), other_reasons.end());
   if (!found.values.empty()) {
     report_.first_difference = {step, std::move(found.values), found.more_values};
   } else if (found.unsettled && !is_unsettled) {

@@ -37,7 +37,7 @@ struct RecordedStart {
 // What to find out about some steps.
 struct Trial {
   StepRange steps;
-  std::optional<Bytes> patched;  // A library to compare with the original.
+  std::optional<SharedBytes> patched;  // A library to compare with the original.
   // Its changed files, or null. With any, an empty `patched` stands for the recorded library.
   std::shared_ptr<const GivenFiles> files;
   std::shared_ptr<const PlacedFiles> placed_files;  // See with_files_placed().

@@ -63,7 +63,7 @@ std::optional<Snapshot> WorldCache::read(const fs::path& file) const {
     cached.hash = StateHash{reader.fixed<uint64_t>()};
     cached.world = std::make_shared<WorldFile>();
     cached.world->clear(reader.fixed<uint64_t>());
-    cached.library = sized();
+    cached.library = SharedBytes::for_processes(Bytes(sized()));
     cached.program = std::make_shared<types::Program>(cached.library);
     format::decompress_into(sized(), cached.world->bytes());
     return cached;

@@ -1,7 +1,7 @@
 #include "state/compare/frame_liveness.hpp"
 
 #include <algorithm>
-#include <set>
+#include <utility>
 
 #include "game/runtime/instructions.hpp"
 #include "state/types/frame_tables.hpp"
@@ -44,6 +44,14 @@ class FrameLiveness::StepReader {
         address_(address),
         function_(file_.symbol_at(address)),
         rule_(program.types().frames()->rule_at(address)) {}
+
+  bool jumps_by_table() const { return jumps_by_table_; }
+  uint64_t function() const { return function_->address; }
+
+  Step read_cases() {
+    add_cases();
+    return step_;
+  }
 
   Step read() {
     const cs_insn* const instruction = decoder_.decode(address_, file_.from(address_));
@@ -137,7 +145,8 @@ class FrameLiveness::StepReader {
     const bool is_direct = decoder_.operands()[0].type == X86_OP_IMM;
     if (is_direct && is_in_function(decoder_.target()))
       return step_.next.push_back(decoder_.target());
-    is_direct ? add_call() : add_cases();
+    if (is_direct) add_call();
+    jumps_by_table_ = !is_direct;
   }
 
   // Those of every table of distances that the function uses. With none, it may go anywhere.
@@ -171,12 +180,35 @@ class FrameLiveness::StepReader {
   const elf::Symbol* const function_;
   const FrameRule* const rule_;
   Step step_;
+  bool jumps_by_table_ = false;
 };
 
-const FrameLiveness::Step& FrameLiveness::step_at(uint64_t address) {
+// An interpreter's loop has as many jumps as cases. They meet in one step, or a search would take
+// the square of that.
+FrameLiveness::Step& FrameLiveness::step_at(uint64_t address) {
   const auto [known, is_new] = steps_.try_emplace(address);
-  if (is_new) known->second = StepReader(program_, decoder_, address).read();
-  return known->second;
+  Step& step = known->second;
+  if (!is_new) return step;
+  StepReader reader(program_, decoder_, address);
+  step = reader.read();
+  if (!reader.jumps_by_table()) return step;
+  const auto [cases, are_new] = cases_.try_emplace(reader.function());
+  if (are_new) cases->second = StepReader(program_, decoder_, address).read_cases();
+  step.cases = &cases->second;
+  return step;
+}
+
+const std::vector<FrameLiveness::Step*>& FrameLiveness::ways_from(Step& step) {
+  if (step.ways) return *step.ways;
+  std::vector<Step*>& ways = step.ways.emplace();
+  for (const uint64_t next : step.next) ways.push_back(&step_at(next));
+  if (step.cases != nullptr) ways.push_back(step.cases);
+  return ways;
+}
+
+uint8_t& FrameLiveness::seen_at(Step& step) const {
+  if (std::exchange(step.search, search_) != search_) step.seen = 0;
+  return step.seen;
 }
 
 uint8_t FrameLiveness::use_of(uint64_t start, int64_t word) {
@@ -191,17 +223,18 @@ uint8_t FrameLiveness::use_of(uint64_t start, int64_t word) {
     }
     return bytes;
   };
-  std::unordered_map<uint64_t, uint8_t> seen;
-  for (std::vector<std::pair<uint64_t, uint8_t>> ways{{start, kWholeWord}}; !ways.empty();) {
-    auto [address, bytes] = ways.back();
+  ++search_;
+  for (std::vector<std::pair<Step*, uint8_t>> ways{{&step_at(start), kWholeWord}}; !ways.empty();) {
+    auto [step, bytes] = ways.back();
     ways.pop_back();
-    bytes &= ~seen[address];
+    uint8_t& seen = seen_at(*step);
+    bytes &= ~seen;
     if (bytes == 0) continue;
-    seen[address] |= bytes;
-    const Step& step = step_at(address);
-    read |= bytes & bytes_in(step.reads);
-    bytes &= ~(bytes_in(step.writes) | read);
-    for (const uint64_t next : step.next) ways.emplace_back(next, bytes);
+    seen |= bytes;
+    read |= bytes & bytes_in(step->reads);
+    bytes &= ~(bytes_in(step->writes) | read);
+    if (bytes == 0) continue;
+    for (Step* const next : ways_from(*step)) ways.emplace_back(next, bytes);
   }
   return read;
 }
@@ -230,24 +263,28 @@ FrameLiveness::Setting FrameLiveness::setting_of(const Frame& frame, Span bytes)
       return span.begin < bytes.begin + bytes.size && bytes.begin < span.begin + span.size;
     });
   };
-  std::set<std::pair<uint64_t, bool>> seen;
-  for (std::vector<std::pair<uint64_t, bool>> ways{{function->address, false}}; !ways.empty();) {
-    const auto [at, was_set] = ways.back();
+  constexpr uint8_t kUnset = 1, kSet = 2;
+  ++search_;
+  for (std::vector<std::pair<Step*, uint8_t>> ways{{&step_at(function->address), kUnset}};
+       !ways.empty();) {
+    const auto [step, before] = ways.back();
     ways.pop_back();
-    if (!seen.emplace(at, was_set).second) continue;
-    const Step& step = step_at(at);
+    uint8_t& seen = seen_at(*step);
+    if ((seen & before) != 0) continue;
+    seen |= before;
     // What only seems to read may write too.
-    const bool is_set =
-        was_set || touches(step.writes) || touches(step.pointed_to) || touches(step.reads);
-    for (const uint64_t next : step.next) ways.emplace_back(next, is_set);
-    for (const Span& object : step.pointed_to) {
+    const bool is_set = before == kSet || touches(step->writes) || touches(step->pointed_to) ||
+                        touches(step->reads);
+    for (Step* const next : ways_from(*step)) ways.emplace_back(next, is_set ? kSet : kUnset);
+    for (const Span& object : step->pointed_to) {
       if (object.begin <= bytes.begin && setting.object < object.begin)
         setting.object = object.begin;
     }
   }
   // A handler of exceptions is on no such way.
-  setting.may_be_unset = seen.contains({frame.next, false});
-  setting.may_be_set = seen.contains({frame.next, true}) || !setting.may_be_unset;
+  const uint8_t seen = seen_at(step_at(frame.next));
+  setting.may_be_unset = (seen & kUnset) != 0;
+  setting.may_be_set = (seen & kSet) != 0 || !setting.may_be_unset;
   return setting;
 }
 

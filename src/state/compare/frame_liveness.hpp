@@ -37,6 +37,11 @@ class FrameLiveness {
   struct Step {
     std::vector<Span> reads, writes, pointed_to;
     std::vector<uint64_t> next;
+    Step* cases = nullptr;                   // If it jumps by a table.
+    std::optional<std::vector<Step*>> ways;  // See ways_from().
+    // In which states the search of that number has been here.
+    uint64_t search = 0;
+    uint8_t seen = 0;
   };
   // Of some bytes of a frame, over the ways from its function's start to where it waits.
   struct Setting {
@@ -48,12 +53,16 @@ class FrameLiveness {
 
   Setting setting_of(const Frame& frame, Span bytes);
   bool lies_in_unmade_object(const Frame& frame, int64_t word);
-  const Step& step_at(uint64_t address);
+  Step& step_at(uint64_t address);
+  const std::vector<Step*>& ways_from(Step& step);
+  uint8_t& seen_at(Step& step) const;
   uint8_t use_of(uint64_t start, int64_t word);
 
   const Program& program_;
   Decoder decoder_;
   std::unordered_map<uint64_t, Step> steps_;
+  std::unordered_map<uint64_t, Step> cases_;  // By function. Each only leads to them all.
+  uint64_t search_ = 0;
   std::map<std::pair<uint64_t, int64_t>, uint8_t> uses_;
   std::map<std::tuple<uint64_t, int64_t, int64_t>, Setting> settings_;
 };

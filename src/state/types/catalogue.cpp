@@ -4,6 +4,7 @@
 #include <cctype>
 #include <regex>
 
+#include "base/log.hpp"
 #include "game/runtime/thread_table.hpp"
 #include "state/types/descriptions.hpp"
 #include "state/types/elements.hpp"
@@ -11,6 +12,7 @@
 #include "state/types/number.hpp"
 #include "state/types/thread_locals.hpp"
 #include "state/types/type_reader.hpp"
+#include "state/types/type_store.hpp"
 #include "tickrec/game.h"
 
 namespace tickrec::types {
@@ -44,19 +46,22 @@ std::vector<std::string> words_of(std::string_view name) {
 class ClassFinder {
  public:
   ClassFinder(const DebugIndex& index, TypeReader& reader) : reader_(reader) {
-    for (const auto& [name, entry] : index.definitions) by_words_.emplace(words_of(name), entry);
+    std::vector<Dwarf_Die>* alike = nullptr;
+    for (std::string_view last; const auto& [name, entry] : index.definitions) {
+      if (std::exchange(last, name) != name || alike == nullptr) alike = &by_words_[words_of(name)];
+      alike->push_back(entry);
+    }
   }
 
   // `symbol` is named after the class. Null unless exactly one class can be meant.
   const Type* find(std::string_view name, const elf::Symbol& symbol) {
     std::vector<const Type*> found;
     std::vector<const Type*> in_its_file;
-    const auto [first, last] = by_words_.equal_range(words_of(name));
-    for (auto next = first; next != last; ++next) {
-      const Type* type = &reader_.read(next->second);
+    for (Dwarf_Die entry : by_words_[words_of(name)]) {
+      const Type* type = &reader_.read(entry);
       if (std::ranges::count(found, type) == 0) found.push_back(type);
       Dwarf_Die unit;
-      dwarf_diecu(&next->second, &unit, nullptr, nullptr);
+      dwarf_diecu(&entry, &unit, nullptr, nullptr);
       if (!symbol.source.empty() && name_of(unit).ends_with(symbol.source))
         in_its_file.push_back(type);
     }
@@ -66,7 +71,7 @@ class ClassFinder {
 
  private:
   TypeReader& reader_;
-  std::multimap<std::vector<std::string>, Dwarf_Die> by_words_;
+  std::map<std::vector<std::string>, std::vector<Dwarf_Die>> by_words_;
 };
 
 // What lies between the two in a symbol's name, or nothing.
@@ -85,12 +90,6 @@ std::string name_of_counted_class(const elf::Symbol& vtable) {
   std::smatch found;
   return name.size() < kLongestClassName && std::regex_match(name, found, kCounts) ? found.str(1)
                                                                                    : "";
-}
-
-// Lua's objects are read as version 5.4 lays them out, and only that has these functions.
-bool has_known_lua(const elf::File& library) {
-  return library.symbol_named("lua_newuserdatauv") != nullptr ||
-         library.symbol_named("luaH_realasize") != nullptr;
 }
 
 // tickrec's interface is no part of a game's state, and Abseil's tables are read by their elements.
@@ -148,10 +147,33 @@ std::vector<const Type*> read_closures_of(Dwarf_Die function, const DebugIndex& 
 }  // namespace
 
 Catalogue::Catalogue(const elf::File& library, uint64_t schema_address, const Type* schema) {
+  if (library.bytes().size() >= SharedBytes::kLargeBytes) store_ = TypeStore::in_use();
+  if (store_) {
+    key_ = TypeStore::key_for(library.bytes());
+    stored_ = store_->find(key_);
+  }
+  stored_.empty() ? read(library) : unpack(library);
+  // A server's is stored last, with what has been learnt of its frames. A schema edits the types.
+  if (store_ && (!frames_ || schema != nullptr)) {
+    if (stored_.empty()) store_->keep(key_, pack());
+    store_.reset();
+  }
+  if (schema != nullptr) choose_root(library, schema_address, *schema);
+}
+
+Catalogue::~Catalogue() {
+  try {
+    if (store_ && frames_->has_learnt()) store_->keep(key_, pack());
+  } catch (const std::exception& error) {
+    log::debug("types not stored", "error", error.what());
+  }
+}
+
+void Catalogue::read(const elf::File& library) {
   auto own_index = std::make_unique<DebugIndex>(library);
   const DebugIndex& index = *own_index;
   has_debug_information_ = !index.definitions.empty();
-  auto own_reader = std::make_unique<TypeReader>(index, has_known_lua(library), types_);
+  auto own_reader = std::make_unique<TypeReader>(library, index, types_, TypeReader::Known());
   TypeReader& reader = *own_reader;
   for (const auto& [name, entry] : index.definitions) {
     if (is_libraries_own(name)) continue;
@@ -169,12 +191,10 @@ Catalogue::Catalogue(const elf::File& library, uint64_t schema_address, const Ty
   read_root_candidates(library, index, reader);
   reader.finish();
   named_numbers_ = read_named_numbers(index, numbered_templates_);
-  if (schema != nullptr) choose_root(library, schema_address, *schema);
   if (library.symbol_named(ingame::kThreadsSymbol) != nullptr)
-    frames_ = std::make_unique<FrameTables>(library, std::move(own_index), std::move(own_reader));
+    frames_ =
+        std::make_unique<FrameTables>(library, types_, std::move(own_index), std::move(own_reader));
 }
-
-Catalogue::~Catalogue() = default;
 
 void Catalogue::read_symbols(const elf::File& library, const DebugIndex& index,
                              TypeReader& reader) {
@@ -270,6 +290,7 @@ void Catalogue::choose_root(const elf::File& library, uint64_t schema_address, c
 }
 
 bool Catalogue::rename(const Rename& rename) {
+  store_.reset();
   return std::ranges::count_if(types_, [&](Type& type) { return rename.apply_to(type); }) > 0;
 }
 

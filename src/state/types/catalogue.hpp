@@ -15,6 +15,7 @@ namespace tickrec::types {
 class DebugIndex;
 class FrameTables;
 class TypeReader;
+class TypeStore;
 
 // All the types of one build. They come from its debug information, and its schema names what that
 // does not. Symbols are known by name, so it also serves for a copy of the build that has moved.
@@ -28,7 +29,8 @@ class Catalogue {
   };
   using TypesByName = std::multimap<std::string, const Type*, std::less<>>;
 
-  // `schema` may be null, and must outlive it.
+  // `schema` may be null, and must outlive it. A large build's comes from the TypeStore, or goes
+  // there.
   Catalogue(const elf::File& library, uint64_t schema_address, const Type* schema);
   Catalogue(const Catalogue&) = delete;
   ~Catalogue();
@@ -76,11 +78,20 @@ class Catalogue {
   using SymbolKey = std::pair<std::string_view, std::string_view>;
   static SymbolKey key_of(const elf::Symbol& symbol) { return {symbol.name, symbol.source}; }
 
+  // These three are in stored_catalogue.cpp. A new table must be listed there.
+  static void transfer_tables(auto& archive, auto& self);
+  Bytes pack() const;
+  void unpack(const elf::File& library);
+
+  void read(const elf::File& library);
   void read_symbols(const elf::File& library, const DebugIndex& index, TypeReader& reader);
   void place_tables(const elf::File& library, const DebugIndex& index, TypeReader& reader);
   void read_root_candidates(const elf::File& library, const DebugIndex& index, TypeReader& reader);
   void choose_root(const elf::File& library, uint64_t schema_address, const Type& schema);
 
+  std::shared_ptr<const TypeStore> store_;  // Null once nothing more is to go there.
+  std::string key_;
+  SharedBytes stored_;  // If it came from there. Its keys then borrow from this.
   std::deque<Type> types_;
   bool has_debug_information_ = false;
   const Type* root_ = nullptr;

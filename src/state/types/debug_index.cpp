@@ -6,11 +6,6 @@ using namespace dwarf;
 
 namespace {
 
-Elf* open_image(Bytes& image) {
-  static const unsigned version = elf_version(EV_CURRENT);
-  return version != EV_NONE ? elf_memory(image.data(), image.size()) : nullptr;
-}
-
 // The compiler's own word on where a std::function keeps this manager's callable.
 std::optional<bool> stores_locally(Dwarf_Die manager) {
   std::optional<bool> found;
@@ -23,9 +18,15 @@ std::optional<bool> stores_locally(Dwarf_Die manager) {
 
 }  // namespace
 
+std::unique_ptr<Elf, int (*)(Elf*)> open_elf(const PrivateBytes& image) {
+  static const unsigned version = elf_version(EV_CURRENT);
+  return {version != EV_NONE ? elf_memory(image.bytes().data(), image.bytes().size()) : nullptr,
+          elf_end};
+}
+
 DebugIndex::DebugIndex(const elf::File& library)
-    : image_(library.bytes()),
-      file_(open_image(image_), elf_end),
+    : image_(library.shared_bytes()),
+      file_(open_elf(image_)),
       debug_info_(file_ ? dwarf_begin_elf(file_.get(), DWARF_C_READ, nullptr) : nullptr,
                   dwarf_end) {
   if (!debug_info_) return;
@@ -45,7 +46,7 @@ DebugIndex::DebugIndex(const elf::File& library)
 
 std::string_view DebugIndex::qualified_name(Dwarf_Die record) const {
   const auto found = names_.find(offset_of(record));
-  return found != names_.end() ? std::string_view(found->second) : "";
+  return found != names_.end() ? found->second : "";
 }
 
 bool DebugIndex::is_standard(Dwarf_Die record) const {
@@ -148,8 +149,9 @@ void DebugIndex::add_record(Dwarf_Die record, const Scope& scope) {
 }
 
 void DebugIndex::add_name(Dwarf_Die record, std::string name) {
-  if (!has(record, DW_AT_declaration)) definitions.emplace(name, record);
-  names_[offset_of(record)] = std::move(name);
+  const std::string_view text = *texts_.insert(std::move(name)).first;
+  if (!has(record, DW_AT_declaration)) definitions.emplace(text, record);
+  names_[offset_of(record)] = text;
 }
 
 void DebugIndex::add_standard_part(Dwarf_Die entry) {

@@ -13,6 +13,9 @@
 
 namespace tickrec::types {
 
+// Of bytes that must outlive it. Null if they are no ELF file.
+std::unique_ptr<Elf, int (*)(Elf*)> open_elf(const PrivateBytes& image);
+
 // Where things are in a library's debug information. It is empty if there is none.
 class DebugIndex {
  public:
@@ -31,7 +34,6 @@ class DebugIndex {
 
   explicit DebugIndex(const elf::File& library);
 
-  Elf* file() const { return file_.get(); }
   // With its namespaces and classes. Empty for the standard library's, and for an unnamed one.
   std::string_view qualified_name(Dwarf_Die record) const;
   bool is_standard(Dwarf_Die record) const;
@@ -39,7 +41,7 @@ class DebugIndex {
 
   std::vector<Dwarf_Die> units;
   // The game's own structs, classes, unions and enums, by qualified name: one for each source file.
-  std::multimap<std::string, Dwarf_Die, std::less<>> definitions;
+  std::multimap<std::string_view, Dwarf_Die> definitions;
   std::vector<Dwarf_Die> unnamed_enums;
   std::vector<Closure> closures;
   std::map<uint64_t, Variable> variables;       // By address.
@@ -78,10 +80,11 @@ class DebugIndex {
   void add_callable(Dwarf_Die holder, const Callable& callable);
   void add_standard_part(Dwarf_Die entry);
 
-  Bytes image_;  // libelf writes to it when it unpacks compressed sections.
+  PrivateBytes image_;  // libelf writes to it when it unpacks compressed sections.
   std::unique_ptr<Elf, int (*)(Elf*)> file_;
   std::unique_ptr<Dwarf, int (*)(Dwarf*)> debug_info_;
-  std::unordered_map<Dwarf_Off, std::string> names_;
+  std::unordered_set<std::string> texts_;  // Most source files repeat each name.
+  std::unordered_map<Dwarf_Off, std::string_view> names_;
   std::map<Dwarf_Off, Dwarf_Off> standard_ranges_;  // From where each starts to where it ends.
   std::vector<std::pair<Dwarf_Die, std::string>> placeless_;  // Variables, with their functions.
   std::unordered_set<Dwarf_Off> automatic_;

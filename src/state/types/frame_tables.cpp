@@ -13,7 +13,7 @@ namespace {
 using Place = FrameVariable::Place;
 
 // A grafted build's index of its frames leads outside their section, so libdw must not find it.
-// `copy` is the DebugIndex's own.
+// `copy` is the FrameTables' own.
 Dwarf_CFI* open_frames(const elf::File& library, Elf* copy) {
   if (const elf::Section* const index = library.section(".eh_frame_hdr")) {
     if (Elf64_Shdr* const header =
@@ -197,15 +197,48 @@ class VariableReader {
 
 }  // namespace
 
-FrameTables::FrameTables(const elf::File& library, std::unique_ptr<DebugIndex> index,
-                         std::unique_ptr<TypeReader> reader)
+FrameTables::FrameTables(const elf::File& library, std::deque<Type>& types,
+                         std::unique_ptr<DebugIndex> index, std::unique_ptr<TypeReader> reader)
+    : FrameTables(library, types, {}) {
+  index_ = std::move(index);
+  reader_ = std::move(reader);
+}
+
+FrameTables::FrameTables(const elf::File& library, std::deque<Type>& types, Learnt learnt)
     : library_(library),
-      index_(std::move(index)),
-      reader_(std::move(reader)),
-      frames_(open_frames(library, index_->file()), dwarf_cfi_end) {}
+      types_(types),
+      image_(library.shared_bytes()),
+      file_(open_elf(image_)),
+      frames_(open_frames(library, file_.get()), dwarf_cfi_end),
+      learnt_(std::move(learnt)) {}
+
+const DebugIndex& FrameTables::index() const {
+  if (!index_) {
+    index_ = std::make_unique<DebugIndex>(library_);
+    reader_ = std::make_unique<TypeReader>(library_, *index_, types_, std::move(learnt_.types));
+  }
+  return *index_;
+}
+
+FrameTables::Learnt FrameTables::learnt() const {
+  const std::lock_guard lock(mutex_);
+  Learnt all = learnt_;
+  if (reader_) all.types = reader_->known();
+  return all;
+}
+
+bool FrameTables::has_learnt() const {
+  const std::lock_guard lock(mutex_);
+  return reader_ != nullptr;
+}
+
+void FrameTables::with_index(const std::function<void(const DebugIndex&)>& use) const {
+  const std::lock_guard lock(mutex_);
+  use(index());
+}
 
 const FrameRule* FrameTables::rule_at(uint64_t instruction) const {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(rules_mutex_);
   const auto [known, is_new] = rules_.try_emplace(instruction);
   std::optional<FrameRule>& rule = known->second;
   if (is_new) rule = read_rule(frames_.get(), instruction);
@@ -214,11 +247,11 @@ const FrameRule* FrameTables::rule_at(uint64_t instruction) const {
 
 std::optional<Dwarf_Die> FrameTables::function_at(uint64_t instruction) const {
   if (const elf::Symbol* const symbol = library_.symbol_at(instruction)) {
-    const auto known = index_->functions.find(symbol->address);
-    if (known != index_->functions.end() && covers(known->second, instruction))
+    const auto known = index().functions.find(symbol->address);
+    if (known != index().functions.end() && covers(known->second, instruction))
       return known->second;
   }
-  for (const Dwarf_Die unit : index_->units) {
+  for (const Dwarf_Die unit : index().units) {
     if (covers(unit, instruction)) return find_function(unit, instruction);
   }
   return std::nullopt;
@@ -226,14 +259,14 @@ std::optional<Dwarf_Die> FrameTables::function_at(uint64_t instruction) const {
 
 const std::vector<FrameVariable>& FrameTables::variables_at(uint64_t instruction) const {
   const std::lock_guard lock(mutex_);
-  const auto [known, is_new] = variables_.try_emplace(instruction);
+  const auto [known, is_new] = learnt_.variables.try_emplace(instruction);
   if (const auto function = is_new ? function_at(instruction) : std::nullopt) {
     VariableReader found(*reader_, *function, instruction);
     found.read(*function, "");
     reader_->finish();
     known->second.assign(found.variables.rbegin(), found.variables.rend());
-    names_[instruction] = std::move(found.names);
-    placeless_[instruction] = std::move(found.placeless);
+    learnt_.names[instruction] = std::move(found.names);
+    learnt_.placeless[instruction] = std::move(found.placeless);
   }
   return known->second;
 }
@@ -241,14 +274,14 @@ const std::vector<FrameVariable>& FrameTables::variables_at(uint64_t instruction
 const std::map<std::string, bool>& FrameTables::declared_at(uint64_t instruction) const {
   variables_at(instruction);
   const std::lock_guard lock(mutex_);
-  return names_[instruction];
+  return learnt_.names[instruction];
 }
 
 std::optional<PlacelessVariable> FrameTables::placeless_variable(uint64_t instruction,
                                                                  const std::string& name) const {
   variables_at(instruction);
   const std::lock_guard lock(mutex_);
-  const auto& there = placeless_[instruction];
+  const auto& there = learnt_.placeless[instruction];
   return there.contains(name) ? std::optional(there.at(name)) : std::nullopt;
 }
 
@@ -256,7 +289,7 @@ bool FrameTables::has_variable_anywhere(const std::string& name) const {
   const std::lock_guard lock(mutex_);
   if (!all_names_) {
     all_names_.emplace();
-    for (const Dwarf_Die unit : index_->units) add_local_names(unit, "", *all_names_);
+    for (const Dwarf_Die unit : index().units) add_local_names(unit, "", *all_names_);
   }
   return all_names_->contains(name);
 }

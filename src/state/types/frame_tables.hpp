@@ -40,9 +40,24 @@ struct PlacelessVariable {
 // What a build's tables say of its functions' frames. Any thread may use it.
 class FrameTables {
  public:
-  // `library` must outlive it.
-  FrameTables(const elf::File& library, std::unique_ptr<DebugIndex> index,
+  // What has been read from the debug information so far, by instruction.
+  struct Learnt {
+    TypeReader::Known types;
+    std::unordered_map<uint64_t, std::vector<FrameVariable>> variables;
+    std::unordered_map<uint64_t, std::map<std::string, bool>> names;
+    std::unordered_map<uint64_t, std::map<std::string, PlacelessVariable>> placeless;
+  };
+
+  // `library` and `types` must outlive it. The second reads the debug information only for what
+  // it has not learnt, which is seldom: threads wait in few places.
+  FrameTables(const elf::File& library, std::deque<Type>& types, std::unique_ptr<DebugIndex> index,
               std::unique_ptr<TypeReader> reader);
+  FrameTables(const elf::File& library, std::deque<Type>& types, Learnt learnt);
+
+  Learnt learnt() const;
+  bool has_learnt() const;  // Anything that it was not given.
+  // `use` may ask this only for rules.
+  void with_index(const std::function<void(const DebugIndex&)>& use) const;
 
   // Null if there is none, or it is too unusual.
   const FrameRule* rule_at(uint64_t instruction) const;
@@ -58,16 +73,18 @@ class FrameTables {
 
  private:
   std::optional<Dwarf_Die> function_at(uint64_t instruction) const;
+  const DebugIndex& index() const;
 
   const elf::File& library_;
-  const std::unique_ptr<DebugIndex> index_;
-  const std::unique_ptr<TypeReader> reader_;
+  std::deque<Type>& types_;
+  const PrivateBytes image_;
+  const std::unique_ptr<Elf, int (*)(Elf*)> file_;
   const std::unique_ptr<Dwarf_CFI, int (*)(Dwarf_CFI*)> frames_;
-  mutable std::mutex mutex_;
+  mutable std::mutex rules_mutex_, mutex_;  // The second is for all that follows the rules.
   mutable std::unordered_map<uint64_t, std::optional<FrameRule>> rules_;
-  mutable std::unordered_map<uint64_t, std::vector<FrameVariable>> variables_;
-  mutable std::unordered_map<uint64_t, std::map<std::string, bool>> names_;
-  mutable std::unordered_map<uint64_t, std::map<std::string, PlacelessVariable>> placeless_;
+  mutable std::unique_ptr<DebugIndex> index_;
+  mutable std::unique_ptr<TypeReader> reader_;
+  mutable Learnt learnt_;  // The reader takes its types.
   mutable std::optional<std::set<std::string>> all_names_;
 };
 

@@ -18,8 +18,19 @@ const elf::Section* constants_around(const elf::File& file, uint64_t address) {
 
 }  // namespace
 
-Program::Program(Bytes library) : file_(std::move(library)), definition_(file_) {
+Program::Program(SharedBytes library) : file_(std::move(library)), definition_(file_) {
   if (definition_.schema != 0) schema_ = &read_schema(file_, definition_.schema, described_);
+}
+
+std::shared_ptr<const Program> Program::of(const SharedBytes& library) {
+  static std::mutex mutex;
+  static std::map<const char*, std::weak_ptr<const Program>> known;  // Each keeps its address.
+  const std::scoped_lock lock(mutex);
+  std::erase_if(known, [](const auto& one) { return one.second.expired(); });
+  std::weak_ptr<const Program>& place = known[library.view().data()];
+  std::shared_ptr<const Program> program = place.lock();
+  if (!program) place = program = std::make_shared<const Program>(library);
+  return program;
 }
 
 const Catalogue& Program::types() const {

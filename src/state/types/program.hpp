@@ -19,7 +19,9 @@ constexpr const char* kRandSymbol = "libc_rand";
 class Program {
  public:
   // Throws kInvalid unless tickrec_add_game() built `library`.
-  explicit Program(Bytes library);
+  explicit Program(SharedBytes library);
+  // The one that all users of these very bytes share, so that their types are read once.
+  static std::shared_ptr<const Program> of(const SharedBytes& library);
 
   const elf::File& file() const { return file_; }
   const game::Definition& definition() const { return definition_; }

@@ -130,6 +130,12 @@ std::optional<Dwarf_Die> definition_in_signatures(const DebugIndex& index, Dwarf
   return found.size() == 1 ? std::optional(found.begin()->second) : std::nullopt;
 }
 
+// Lua's objects are read as version 5.4 lays them out, and only that has these functions.
+bool has_known_lua(const elf::File& library) {
+  return library.symbol_named("lua_newuserdatauv") != nullptr ||
+         library.symbol_named("luaH_realasize") != nullptr;
+}
+
 bool has_own_destructor(Dwarf_Die method) {
   return name_of(method).starts_with('~') && !has(method, DW_AT_artificial) &&
          !has(method, DW_AT_defaulted);
@@ -148,6 +154,24 @@ RareNumber rare_number_of(uint64_t encoding, uint64_t size, std::string_view nam
 }
 
 }  // namespace
+
+TypeReader::TypeReader(const elf::File& library, const DebugIndex& index, std::deque<Type>& types,
+                       Known known)
+    : index_(index),
+      knows_lua_(has_known_lua(library)),
+      types_(types),
+      by_entry_(std::move(known.by_entry)),
+      by_declaration_(std::move(known.by_declaration)) {}
+
+TypeReader::Known TypeReader::known() const {
+  std::unordered_set<const Type*> declared;
+  for (const auto& [declaration, type] : by_declaration_) declared.insert(type);
+  Known known{.by_declaration = by_declaration_};
+  for (const auto& entry : by_entry_) {
+    if (!declared.contains(entry.second)) known.by_entry.insert(entry);
+  }
+  return known;
+}
 
 const Type* TypeReader::read_type_of(Dwarf_Die entry) {
   const std::optional<Dwarf_Die> type = plain_type_of(entry);

@@ -11,14 +11,21 @@ namespace tickrec::types {
 // Makes Types of the entries of debug information. What it cannot make sense of is opaque.
 class TypeReader {
  public:
-  TypeReader(const DebugIndex& index, bool knows_lua, std::deque<Type>& types)
-      : index_(index), knows_lua_(knows_lua), types_(types) {}
+  // The types that it has made, so that a later one gives the very same.
+  struct Known {
+    std::unordered_map<Dwarf_Off, const Type*> by_entry;  // But for those of the next.
+    std::map<std::string, const Type*> by_declaration;
+  };
+
+  TypeReader(const elf::File& library, const DebugIndex& index, std::deque<Type>& types,
+             Known known);
 
   const Type& read(Dwarf_Die type);
   // Of a variable, a member or a parameter. Null for void.
   const Type* read_type_of(Dwarf_Die entry);
   // Reads what the types so far point to. Until then they lack those elements.
   void finish();
+  Known known() const;
 
  private:
   Dwarf_Die definition_of(Dwarf_Die type);
