@@ -50,13 +50,15 @@ def temporary_cluster(**options: object) -> Iterator[Cluster]:
         yield made
 
 
-def cpu_seconds(programs: list[Program]) -> float:
+def cpu_seconds_of(pid: int) -> float:
     """User and system time, of all threads."""
-    def seconds(pid: int) -> float:
-        clock = ctypes.c_int()
-        assert ctypes.CDLL(None).clock_getcpuclockid(pid, ctypes.byref(clock)) == 0
-        return time.clock_gettime(clock.value)
-    return sum(seconds(program.process.pid) for program in programs)
+    clock = ctypes.c_int()
+    assert ctypes.CDLL(None).clock_getcpuclockid(pid, ctypes.byref(clock)) == 0
+    return time.clock_gettime(clock.value)
+
+
+def cpu_seconds(programs: list[Program]) -> float:
+    return sum(cpu_seconds_of(program.process.pid) for program in programs)
 
 
 def ended_children_cpu_seconds() -> float:

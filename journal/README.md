@@ -130,6 +130,8 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 
 - [A pass is derived from the steps that were covered](deriving-a-pass.md)
 - [Confirming a patch by induction](confirming-by-induction.md)
+- [A patch's files are served beside the recording](changed-files.md)
+- [A quick loop on a large build](large-builds.md)
 - [Learning what a field means, for a rebase](learning-fields.md)
 - [One scheduler for all plays](scheduler.md)
 - [Verdicts from exact evidence](verdicts-by-graft.md)

@@ -1,9 +1,10 @@
-"""What `run` needs to know of a game. Its module is NAME.py, beside NAME.patch and NAME.lua."""
+"""What `run` needs to know of a game. Its module is NAME.py."""
 import shutil
 import subprocess
 import sys
 from abc import ABC, abstractmethod
 from collections.abc import Callable
+from dataclasses import dataclass
 from pathlib import Path
 
 import rig
@@ -63,6 +64,14 @@ class Workshop:
         self.run(rig.BIN / "tickrec-link", program, *modules)
 
 
+@dataclass
+class Fix:
+    kind: str
+    options: list[object]  # That give it to a command.
+    check: Path
+    is_right: bool = True
+
+
 class ServerGame(ABC):
     ready_text: str  # The server prints it once clients can come.
     change_of_map = ""  # A line for its console, if it has maps.
@@ -76,6 +85,10 @@ class ServerGame(ABC):
 
     @abstractmethod
     def program(self, tree: str) -> Path: ...
+
+    def fixes(self) -> list[Fix]:
+        """By default the tree "fixed", with the check NAME.lua."""
+        return [Fix("C++", ["--build", self.program("fixed")], HERE / f"{self.__module__}.lua")]
 
     @abstractmethod
     def server(self, tree: str, home: Path) -> list[object]:

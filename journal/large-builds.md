@@ -1,0 +1,41 @@
+# A quick loop on a large build
+
+**The problem.** Godot's library has 415 MB, of which 270 MB is debug information. One edited line took 62 s to link, and then 72 s and 12 GB for its verdict. `inspect` took 7 s each time.
+All figures are from single runs on a machine with twice as many busy threads as cores, on a mark of 30 s.
+
+## The verdict
+
+| Where it went | Change | Gain by itself |
+|---|---|---|
+| The search for a frame's live words: 37% of the profile. GDScript's loop has hundreds of jumps by a table, each with every case as its successors, and each search kept a `std::set` | The jumps of a function meet in one node, and the marks are kept in the nodes | 30 s to about 1 |
+| Copies of the library: 23%. Each snapshot, trial and player had its own | `SharedBytes`: one sealed memory file, which players map. libelf gets a private mapping | About 20 s, and 12 GB to 2.7 |
+| Types, read once for each `Program` | `Program::of` shares one for the same bytes. The check of a table's order uses its index. A graft's are read while it plays | About 4 s, and 3 s more where values are compared |
+
+Together: 72 s to 21 s. A guard that never fires takes 15 s, with its confirmation. The gains are shares of profiles, and were not each timed alone.
+
+**A wrong guess** was that decoding types is the cost. It was a tenth. The plan to compare messages first would have saved only the 7 s that naming the fields now takes, so a message is only listed first.
+
+## `inspect`
+
+The build is kept unpacked, and so are its decoded types: 6 MB for Godot. That took 7.2 s and 2.2 GB to 2.0 s and 0.6 GB, of which 0.6 s names the pointers that it prints.
+
+| Option for a thread's variables, which are read as they are needed | |
+|---|---|
+| Read the debug information again for them | Any pointer's name needs them, so nearly every command would take 4 s more |
+| Decode those of every function | There are 60,000 |
+| **Store those that were asked for, as the command ends** | Chosen. Threads wait in few places |
+
+The reader's own tables are stored too, so that a later variable gets the very same types. The key has the identity of tickrec's program, so the format needs no version.
+Copying the cached build into a memory file costs 0.4 s. Mapping it would save that, but a cache may be on a file system that runs no code.
+
+## The link
+
+| Part | Before | After | By |
+|---|--:|--:|---|
+| Digests and names | 10 s | 9 s | Hashing several files at once |
+| A first link, to measure the room for stubs | 17 s | 0 | Keeping that room in `PROGRAM.so.room`. It is checked, and gives the same bytes |
+| The link, and its stubs | 15 s | 14 s | |
+| Pieces and marks | 17 s | 7.5 s | Making both at once, and an index of instructions |
+| All | 62 s | 33 s | |
+
+`split --filter` was tried for the digests, and runs its filters one after another. What is left is GNU ld, and decoding 6 million instructions twice on one core.
