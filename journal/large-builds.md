@@ -13,6 +13,9 @@ All figures are from single runs on a machine with twice as many busy threads as
 
 Together: 72 s to 21 s. A guard that never fires takes 15 s, with its confirmation. The gains are shares of profiles, and were not each timed alone.
 
+An unused `Vector<int>` leaves a doubt about a stale pointer, after which each comparison walks both worlds whole. Those walks were spaced by the world's bytes, which gave Godot one every few steps, and no end in four minutes.
+They are now spaced by its number of objects too.
+
 **A wrong guess** was that decoding types is the cost. It was a tenth. The plan to compare messages first would have saved only the 7 s that naming the fields now takes, so a message is only listed first.
 
 ## `inspect`

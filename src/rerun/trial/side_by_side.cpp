@@ -9,6 +9,8 @@ namespace {
 // Once bytes are unexplained, each comparison walks both worlds whole. This much is walked for each
 // step, on average.
 constexpr uint64_t kWalkedBytesInStep = 8 * limits::kMiB;
+constexpr uint64_t kWalkedPartsInStep =
+    4000;  // An engine's small objects cost more than its bytes.
 
 void add_changes(const Replay& replay, types::Changes& changes) {
   const WatchedWorld& world = replay.player().world();
@@ -57,7 +59,9 @@ SideBySide::SideBySide(const Replay& original, const Replay& patched,
 }
 
 bool SideBySide::is_due() const {
-  const uint64_t period = patched_.world().world().size() / kWalkedBytesInStep + 1;
+  const uint64_t period =
+      std::max(patched_.world().world().size() / kWalkedBytesInStep, parts_ / kWalkedPartsInStep) +
+      1;
   return patched_.at_end() || (patched_.step() - report_.possible_difference->step) % period == 0;
 }
 
@@ -74,6 +78,7 @@ void SideBySide::compare(const std::vector<types::Difference>& other_reasons) {
   add_changes(original_, changes);
   add_changes(patched_, changes);
   types::Differences found = is_unsettled ? worlds_.compare() : worlds_.compare(std::move(changes));
+  if (is_unsettled) parts_ = found.parts;
   if (!files.empty() && (!found.values.empty() || found.unsettled)) {
     give_up_values(patched_.step(), {files.begin(), files.end()}, std::move(found), report_);
     return compare(other_reasons);

@@ -32,6 +32,7 @@ class SideBySide {
   const Replay& patched_;
   Report& report_;
   types::Comparison worlds_;
+  uint64_t parts_ = 0;  // Of the last whole walk.
 };
 
 }  // namespace tickrec::rerun

@@ -81,6 +81,7 @@ class WorldComparer {
       if (is_late) unreached_.start_afresh();
       found = judge(is_late ? std::move(written) : find(changes));
       found.since_first_step = is_late;
+      found.parts = walk_.graph.live_count();
       if (compares_unreached_ && found.values.empty() && !found.unsettled) {
         found.unsettled = unreached_.compare(changes);
         if (found.unsettled) found.remedy = Differences::Remedy::kIgnoreUnreached;

@@ -51,6 +51,7 @@ struct Differences {
   std::vector<std::string> redefined;
   // Word for word, with pointers into the libraries read as symbols, now and at every call so far.
   bool are_alike = false;
+  uint64_t parts = 0;  // How many a whole walk of these worlds has, which is what it costs.
 };
 
 // Pages are 4 KiB.

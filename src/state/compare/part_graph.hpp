@@ -113,6 +113,7 @@ class PartGraph {
   const Part& part(Id id) const { return nodes_[id].part; }
   const Route& route(Id id) const { return nodes_[id].route; }
   bool is_live(Id id) const { return nodes_[id].is_live; }
+  size_t live_count() const { return live_.size(); }
   std::string path(Id id) const;
   // Whether this target was reached before the last step too.
   bool was_reached(Id id) const;
