@@ -192,7 +192,7 @@ class Placer {
   PlacedFiles placed_;
   Bytes packed_;
   std::set<std::string> paths_;
-  std::vector<std::string> unused_;  // Of folders.
+  std::vector<std::string> unused_;      // Of folders.
   std::map<std::string, Bytes> gained_;  // By folder: entries, in any order.
   bool has_any_fit_ = false;
 };

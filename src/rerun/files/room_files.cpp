@@ -91,7 +91,8 @@ void RoomFiles::note_reading(Step step, const Reading& reading) {
   if (kind == kStatus) {
     if (const ingame::FileStatus status = status_in(reading);
         S_ISREG(status.mode) && status.inode != 0)
-      by_identity_[{status.device, status.inode, status.size, status.modified_unix_ns}].insert(path);
+      by_identity_[{status.device, status.inode, status.size, status.modified_unix_ns}].insert(
+          path);
   }
   const auto note_as = [&](const std::string& name) {
     const auto [entry, is_new] = namesakes_.try_emplace(name);

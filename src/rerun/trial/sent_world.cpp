@@ -33,8 +33,9 @@ std::optional<PatchedStart> start_in_sent_world(const Occasion& occasion, const 
   patched.library = *occasion.trial.patched;
   patched.program = occasion.patched;
   if (!sent.library().empty()) {
-    patched.library = format::decompress(sent.library(), limits::kBuildBytes);
-    patched.program = std::make_shared<types::Program>(patched.library);
+    patched.library =
+        SharedBytes::for_processes(format::decompress(sent.library(), limits::kBuildBytes));
+    patched.program = types::Program::of(patched.library);
   }
   const std::optional<Snapshot> opened =
       open_room(patched.library, recording, occasion.patch_player).get();
