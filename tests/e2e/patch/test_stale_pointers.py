@@ -67,11 +67,12 @@ def test_nor_does_it_show_a_value_that_is_ignored(shop):
 
 def test_nor_does_an_untyped_one_whose_memory_only_the_patch_has_used_again(shop):
     def game(deletions):
-        return world("void* sent = nullptr; Note *kept = nullptr, *walls[2] = {};", f"""if (n == 70) {{
+        return world("void* sent{}; Note *kept{}, *walls[2]{};", f"""if (n == 70) {{
             Note* volatile first = new Note{{}}; walls[0] = new Note{{}};
             Note* volatile second = new Note{{}}; walls[1] = new Note{{}};
             sent = first, {deletions}, kept = new Note{{7}}; }}""", "struct Note { long a, b; };")
-    builds = shop.build_all(game("delete first, delete second"), game("delete second, delete first"))
+    builds = shop.build_all(game("delete first, delete second"),
+                            game("delete second, delete first"))
     for original, patch in itertools.permutations(builds):
         report = shop.json("rerun", shop.play(original, 80), "--build", patch, code=None)
         assert report["verdict"] == "inconclusive" and "freed memory" in report["reason"]

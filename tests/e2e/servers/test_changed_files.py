@@ -135,7 +135,7 @@ def test_every_read_gets_the_new_file_whatever_its_spelling(servers):
                          ids=["checked", "beside"])
 @pytest.mark.parametrize("later", [
     'streamed("link.cfg")', 'streamed("current/damage.cfg")',
-    '(rename("data", "moved"), later = streamed("moved/damage.cfg"), rename("moved", "data"), later)'
+    '(rename("data", "old"), later = streamed("old/damage.cfg"), rename("old", "data"), later)'
 ], ids=["link", "linked_folder", "moved_folder"])
 def test_and_by_whatever_name(servers, first, later):
     (servers.folder / "link.cfg").symlink_to("data/damage.cfg")

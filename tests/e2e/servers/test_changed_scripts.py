@@ -75,7 +75,8 @@ def test_the_first_step_whose_messages_differ_is_named_with_what_was_not_compare
     assert (report["verdict"], report["first_difference"]["step"]) == ("differs", first_failure)
     assert first_failure > 10 and report["patched"]["check"]["outcome"] == "passed"
     assert report["evidence"] == ["messages", "check"]
-    assert "Not compared: the state from step 0 on" in desk.tickrec("rerun", *case, code=None).stdout
+    text = desk.tickrec("rerun", *case, code=None).stdout
+    assert "Not compared: the state from step 0 on" in text
 
 
 @pytest.mark.parametrize("edit", ["drunk + 1 -- of any kind", "drunk + potion"])

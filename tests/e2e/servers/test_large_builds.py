@@ -64,8 +64,8 @@ def test_one_link_makes_the_same_library_as_two(servers):
         program.with_suffix(".so").unlink(missing_ok=True)
         if room is not None:
             program.with_suffix(".so.room").write_text(room)
-        trace = run("bash", "-xc", 'export SHELLOPTS; exec "$@"', "-", BIN / "tickrec-link", program,
-                    env=servers.env).stderr
+        trace = run("bash", "-xc", 'export SHELLOPTS; exec "$@"', "-", BIN / "tickrec-link",
+                    program, env=servers.env).stderr
         return program.with_suffix(".so").read_bytes(), trace.count("+ link\n") > 1
 
     library, _ = linked(source)
