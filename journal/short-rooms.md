@@ -41,6 +41,16 @@ Packing, which takes 0.15 s of processor time, took up to 2 s. Holding took up t
 - If the holders are making the base, a fourth is asked once the last has taken half as long again as the others. That costs the room nothing.
 
 Neither could be timed on one busy computer, where no core is a machine's own. Their worth is only likely.
+Three workloads, cut down to 32 or 48 rooms, showed no difference there, at a load of 180 to 300. Cells are the median and the worst acknowledgement of one run, in seconds.
+
+| | Before | After |
+|---|--:|--:|
+| A new build in every room | 0.29, 1.1 | 0.18, 1.5 |
+| The first 10 s of that run | 0.42, 1.1 | 0.44, 1.0 |
+| The first 10 s of rooms that drift | 0.01, 0.8 | 0.01, 0.8 |
+| Rooms that load for 10 s, from then on | 0.01, 0.9 | 0.02, 0.9 |
+
+Of the 17 presses that came during those 10 s of loading, 9 had no answer in time before, and 12 after.
 
 ## A holder that is lost
 

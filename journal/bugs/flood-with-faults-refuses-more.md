@@ -24,10 +24,11 @@ Holds are also far smaller, now that they name [ranges](../range-holds.md).
 | | 0.3.0 | Before | With ranges | And with free retries |
 |---|--:|--:|--:|--:|
 | Data in memory, at a load of about 50 | 15, 444; 0, 100 | 0, 586; 0, 571; 0, 674 | 0, 327 | |
-| On a disk, at 70 to 170 | 2,184, 806; 1,881, 615 | 0, 2,011 | | 1,751, 575; 0, 1,256 |
+| On a disk, at 70 to 170 | 2,184, 806; 1,881, 615; 1,900, 404 | 0, 2,011 | | 1,751, 575; 0, 1,256; 1,911, 366 |
 
 So the gap that was first seen did not come again, and 0.3.0 refuses as many on a full computer. The fault in the retries is shown only by the simulation.
-Answered still failed in both of the last column's runs. The shared refusal came after them.
+In the one of those runs that was traced, the shares were 95% full, since no release had got through for 12 s at a time.
+Answered failed in all of the last column's runs, and 0.3.0 left as many presses unanswered. The shared refusal came after them, and has not been measured.
 
 **Still so.** When all recorders restart, a room takes the first three that answer, and gives each a base, though its own are back a moment later. On small disks that fills the shares.
 The refusal at 72% that 0.3.0 once gave has not been seen again, and was never traced. Two empty replacements among eight recorders make 75%, and a mark needs room on three.
