@@ -85,7 +85,8 @@ Another model read the first two, and found them as strict.
 | d1445e17 | `test_releases.py`, `test_admission.py`, `test_lists.py`, `test_interruptions.py`, and the drill in `test_ledger.py` | Events in place of sleeps. The drill copies a cluster in use, and admits its gateway as the manual says | Yes | The auditing model |
 | d1445e17 | `test_directory.py`, `test_bin.py`, `test_client_evidence.py`, `test_scheduler.py` | A server may miss a look-up's deadline. The first three ask until none does. The last no longer compares `ledger_confirmed` | On what is answered, yes. On how soon, no | The auditing model |
 | e5ab5a9c, ff89435a, 8c88d943 | Tests of unsent sessions, killed uplinks, stalls, large worlds and clients | Waits for conditions, and scripted presses | Yes, but limits of 5 to 60 s, which the manual does not promise, are now 120 s | The auditing model |
-| fb9a7203 | `test_directory.py` | Every refusal of an unknown mark is checked, and each excuse for a missed release must fit its exit code | Stricter than d1445e17 | The auditing model |
+| fb9a7203 | `Dealing.AFullFleetSplitsNothing` | **Blunter.** It counts the plays that began, and its rivals are so long that no offer may be made. `OffersNeverBeginOnCoresThatStayTaken` was added to make up for that | Offers now wait at busy workers, and a first play waits for a short rival |
+| `test_directory.py` | Every refusal of an unknown mark is checked, and each excuse for a missed release must fit its exit code | Stricter than d1445e17 | The auditing model |
 | e3c32e2a, 10a9686f | Eight files of `tests/e2e/cluster` | A change after a restart or a freeze waits for a leader. A backup waits for a crashed room's uplink | On what is answered, yes. On how soon, no | The auditing model |
 | 450ba395 | `test_clocks.py` | An entry is made, and heard by every recorder, before the others are killed | The assertions stand, but they no longer show that a recorder hears the time unprompted | The auditing model |
 | c9463c18 | `test_clients.py` | It does not count checkpoints that a stalled room skips | No, for those. Every other drop is checked as before | The auditing model |

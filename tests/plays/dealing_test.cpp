@@ -418,6 +418,20 @@ TEST_F(Dealing, AFullFleetSplitsNothing) {
       1);
 }
 
+TEST_F(Dealing, OffersNeverBeginOnCoresThatStayTaken) {
+  start_several(3);
+  std::list<schedule::Queue::Place> others;
+  for (const auto& [name, worker] : workers)
+    others.emplace_back(worker->queue, schedule::Queue::Terms{protocol::Query::PERSON, 1s});
+  start("free");
+  begin();
+  finish();
+  const std::vector<schedule::Played>& plays = outcome.value()->plays;
+  EXPECT_GT(plays.size(), 1);
+  EXPECT_EQ(std::ranges::count(plays, false, &schedule::Played::was_withdrawn_unbegun), 1);
+  EXPECT_EQ(cpu(), 4100ms);
+}
+
 TEST_F(Dealing, CoresThatComeFreeGoOnWithOffersThatHaveWaited) {
   start_several(3);
   std::list<schedule::Queue::Place> others;
