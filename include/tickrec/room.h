@@ -94,7 +94,8 @@ bool tickrec_room_add(tickrec_room* room, uint16_t kind, uint32_t client, uint32
 bool tickrec_room_step(tickrec_room* room);
 // For a server that has fallen behind, to call between the steps with which it catches up. Sleeps
 // for at most `wait_ms`, until the last step has its hash, and returns whether it has. Only a heavy
-// step, which is hashed in idle time, makes it sleep; given no idle time, that step goes unhashed.
+// step, which is hashed in idle time, makes it sleep. Otherwise the next step finishes that hash,
+// unless such work has been taking over half of the room's time: then the step goes unhashed.
 bool tickrec_room_await_hash(tickrec_room* room, uint32_t wait_ms);
 // The step that the world is at. Any thread.
 uint64_t tickrec_room_step_number(const tickrec_room* room);
@@ -183,6 +184,10 @@ typedef struct tickrec_room_stats {
   bool tracks_writes;  // False where every step is scanned.
   int uplink_pid;      // 0 if none is running.
   uint32_t uplink_restarts;
+  // Steps for which the core, or the container's quota, was too full to keep the 2 ms.
+  uint64_t full_core_steps;
+  // Steps that first finished the last one's hash, for want of idle time, and what that added.
+  uint64_t hurried_steps, hurried_total_us, hurried_max_us;
 } tickrec_room_stats;
 
 // Any thread.
@@ -195,7 +200,7 @@ uint64_t tickrec_room_bytes_processed(void);
 // Discards the next step's log record after it is numbered. Only in the library
 // tickrec_room_hooked, which is never installed.
 void tickrec_room_lose_log(tickrec_room* room);
-// Logs the next step as unhashed, as a room with no idle time would.
+// Logs the next step as unhashed, as a room with far too much to hash would.
 void tickrec_room_lose_hash(tickrec_room* room);
 #endif
 

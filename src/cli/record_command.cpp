@@ -79,11 +79,14 @@ struct Record {
     const tickrec_room* const ended = host.room();
     tickrec_room_stats counts{};
     tickrec_room_read_stats(ended, &counts);
-    Json all{{"session", tickrec_room_session(ended)},  {"steps", tickrec_room_step_number(ended)},
-             {"unhashed_steps", counts.unhashed_steps}, {"unlogged_steps", counts.unlogged_steps},
-             {"added_p50_us", counts.added_p50_us},     {"added_p99_us", counts.added_p99_us},
-             {"added_p999_us", counts.added_p999_us},   {"added_max_us", counts.added_max_us},
-             {"steps_over_2ms", counts.steps_over_2ms}};
+    Json all{
+        {"session", tickrec_room_session(ended)},  {"steps", tickrec_room_step_number(ended)},
+        {"unhashed_steps", counts.unhashed_steps}, {"unlogged_steps", counts.unlogged_steps},
+        {"added_p50_us", counts.added_p50_us},     {"added_p99_us", counts.added_p99_us},
+        {"added_p999_us", counts.added_p999_us},   {"added_max_us", counts.added_max_us},
+        {"steps_over_2ms", counts.steps_over_2ms}, {"full_core_steps", counts.full_core_steps},
+        {"hurried_steps", counts.hurried_steps},   {"hurried_total_us", counts.hurried_total_us},
+        {"hurried_max_us", counts.hurried_max_us}};
     const server::Costs& costs = host.costs();
     const game::ThreadPacer::Totals& threads = game::ThreadPacer::of_process().totals();
     const auto percent_of_core = [&](std::chrono::nanoseconds work) {

@@ -99,10 +99,12 @@ std::string next_answer(milliseconds patience) {
 std::string describe() {
   const tickrec_room_stats stats = room->stats();
   return fmt::format(R"({{"session": "{}", "step": {}, "added": {}, "unlogged": {}, )"
-                     R"("unhashed": {}, "over_2ms": {}, "uplink": {}, "restarts": {}}})",
+                     R"("unhashed": {}, "over_2ms": {}, "uplink": {}, "restarts": {}, )"
+                     R"("full_core": {}, "hurried": {}, "hurried_us": {}}})",
                      room->session(), room->step_number(), added, stats.unlogged_steps,
                      stats.unhashed_steps, stats.steps_over_2ms, stats.uplink_pid,
-                     stats.uplink_restarts);
+                     stats.uplink_restarts, stats.full_core_steps, stats.hurried_steps,
+                     stats.hurried_total_us);
 }
 
 void fault() {

@@ -32,6 +32,7 @@ class BoundedTracker {
   // That may use these meanwhile, since a world can have only one of each.
   WriteTracker& writes() { return tracker_; }
   StepFaults& faults() { return faults_; }
+  bool was_huge(size_t page) const { return budget_.was_huge(page); }
   const TrackingCosts& costs() const { return budget_.costs(); }
 
   void begin_step(Duration allowance);

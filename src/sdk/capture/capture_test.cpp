@@ -92,7 +92,7 @@ TEST_P(CaptureTest, AnyHashOfAGrowingWorldEqualsOneFromScratch) {
     room.grow(room.writer.below(kMostGrowth));
     TestWriter newest(room.world.bytes().last(100 * kPageBytes), count);
     count % 8 == 0 ? newest.step() : newest.scatter(newest.below(30));
-    std::optional<StateHash> hash = room.capture.end_step(room.writer.below(2) * 2ms);
+    std::optional<StateHash> hash = room.capture.end_step({.by_marks = room.writer.below(2) * 2ms});
     if (room.writer.below(2) == 0) std::this_thread::sleep_for(room.writer.below(600) * 1us);
     if (!hash) hash = room.capture.settle(Deadline(room.writer.below(2) * 100us));
     ASSERT_EQ(hash.value_or(room.truth()), room.truth()) << "step " << count;
@@ -115,8 +115,8 @@ TEST(Capture, AMarkedStepThatHadNoTimeToHashIsHashedBeforeTheNext) {
   for (int count = 0; count < 1000; ++count) {
     room.capture.begin_step();
     room.writer.scatter(200);
-    ASSERT_EQ(room.capture.end_step(/*added_by_marks=*/2ms), std::nullopt);
-    ASSERT_EQ(room.capture.settle(room.capture.catch_up()), room.truth()) << "step " << count;
+    ASSERT_EQ(room.capture.end_step({.by_marks = 2ms}), std::nullopt);
+    ASSERT_EQ(room.capture.catch_up(), room.truth()) << "step " << count;
   }
 }
 
@@ -151,7 +151,7 @@ TEST(Capture, ScatteredWritesHaveTrueHashesWhereverTheirScansAreCutOff) {
   for (int count = 0; count < 5000; ++count) {
     room.capture.begin_step();
     room.writer.scatter(600);
-    if (room.capture.end_step(/*added_by_marks=*/2ms)) continue;
+    if (room.capture.end_step({.by_marks = 2ms})) continue;
     const Clock::time_point next = Clock::now() + room.writer.below(300) * 1us;
     while (Clock::now() < next) continue;
     if (count % 10 != 9) continue;
@@ -219,27 +219,24 @@ TEST(Capture, HashingGrowthThatIsNotWrittenCausesFewFaults) {
   rusage before{}, after{};
   getrusage(RUSAGE_SELF, &before);
   std::optional<StateHash> hash = room.run([&] { room.grow(2000); });
-  if (!hash) hash = room.capture.settle(room.capture.catch_up());
+  if (!hash) hash = room.capture.catch_up();
   getrusage(RUSAGE_SELF, &after);
   EXPECT_LT(after.ru_minflt - before.ru_minflt, 200);
   EXPECT_EQ(hash, room.truth());
 }
 
-// As when a map is freed, which wipes it, and a larger one is loaded.
-TEST(Capture, AVeryHeavyStepGetsMoreTimeToCatchUpIfTheOneBeforeWasLight) {
-  for (const Duration added_before : {0us, 500us}) {
-    Captured room(5000, Tracking::kMarks);
-    room.capture.begin_step();
-    room.capture.end_step(added_before);
-    room.capture.settle();
-    room.capture.begin_step();
-    game::cards::mark_unseen();
-    ASSERT_EQ(room.capture.end_step(/*added_by_marks=*/2ms), std::nullopt);
-    Duration most{};
-    for (int count = 0; count < 1000; ++count)
-      most = std::max(most, room.capture.catch_up().left());
-    EXPECT_LE(most, Capture::kAllowance);
-    EXPECT_EQ(most > 1ms, added_before == 0us);
+TEST(Capture, EveryRewriteIsHashedWithNoIdleTime) {
+  for (const Tracking tracking : {Tracking::kMarks, Tracking::kAutomatic, Tracking::kScan}) {
+    Captured room(10'000, tracking);
+    for (char fill = 1; fill < 20; ++fill) {
+      StateHash truth{};
+      const std::optional<StateHash> at_once = room.run([&] {
+        game::cards::mark_unseen();
+        std::ranges::fill(room.world.bytes(), fill);
+        truth = room.truth();
+      });
+      ASSERT_EQ(at_once ? at_once : room.capture.catch_up(), truth);
+    }
   }
 }
 

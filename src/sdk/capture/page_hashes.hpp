@@ -53,6 +53,10 @@ class PageHashes {
   PageSet changed(size_t block) const { return blocks_[block].changed; }
   PageSet changed_before(size_t block) const { return blocks_[block].changed_before; }
   PageSet hot(size_t block) const { return changed(block) & changed_before(block); }
+  // Whether any step has, since the block was first hashed.
+  bool has_ever_changed(size_t block) const {
+    return changed(block) != 0 || blocks_[block].times_changed > 1;
+  }
   PageSet stale(size_t block) const { return blocks_[block].stale; }
 
  private:
@@ -62,6 +66,7 @@ class PageHashes {
     std::atomic<PageSet> blank;  // Not written since the world grew by them.
     PageSet changed = 0;
     PageSet changed_before = 0;
+    uint64_t times_changed = 0;  // Its first hash counts.
 
     // A scanning thread's offer. The changed pages' hashes are in offered_.
     std::atomic<uint32_t> offered_in;

@@ -20,8 +20,10 @@ class ResumptionTest : public testing::Test {
     return steps;
   }
 
-  const TrackingBudget budget_{TrackingCosts::from_warm_fault(1us), 1200us, kPages,
-                               [](size_t /*page*/) { return true; }};
+  const TrackingBudget budget_{
+      {.fault = 2200ns, .split = 20us, .huge_lift = 61ns}, 1200us, kPages, [](size_t /*page*/) {
+        return true;
+      }};
   Resumption resumption_{budget_};
 };
 

@@ -51,13 +51,16 @@ class SignalStack {
   std::unique_ptr<Mapping> memory_ = std::make_unique<Mapping>(64 * kPageBytes);
 };
 
-}  // namespace
-
-Duration thread_cpu_time() {
+Duration time_on(clockid_t clock) {
   timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
+
+}  // namespace
+
+Duration thread_cpu_time() { return time_on(CLOCK_THREAD_CPUTIME_ID); }
+Duration process_cpu_time() { return time_on(CLOCK_PROCESS_CPUTIME_ID); }
 
 unsigned usable_processors() { return tickrec::usable_processors(); }
 

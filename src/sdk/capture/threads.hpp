@@ -13,6 +13,7 @@ using Duration = Clock::duration;
 
 // The processor time that this thread has used.
 Duration thread_cpu_time();
+Duration process_cpu_time();
 
 // An amount of this thread's processor time. Being preempted uses none of it, so a light step on a
 // busy machine still gets its hash.

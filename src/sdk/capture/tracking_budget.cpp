@@ -11,6 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kAlarmCost = 15us;
+// The allowance is for a step that escapes. One that does not may add less.
+constexpr Duration kMostInFaults = 1200us;
 
 // This many faults are worth having in any world, and more only if each saves a scan of this many
 // pages. A fault costs as much as ten of those, and it is the tick thread that pays.
@@ -44,6 +46,12 @@ TrackingBudget::TrackingBudget(const TrackingCosts& costs, Duration allowance, s
   if (reach_ > 0) return;
   fail(Cause::kSystem,
        "page faults are too slow here to fit in a step; use hardware virtualisation, or none");
+}
+
+bool TrackingBudget::was_huge(size_t page) const {
+  const size_t index = page / kHugePagePages;
+  return (index + 1) * kHugePagePages <= world_pages_ &&
+         escape_costs_[index + 1] - escape_costs_[index] == costs_.huge_lift * kHugePagePages;
 }
 
 // Part of a world is worth less risk than all of it, so it gets no more than can stay whole.
@@ -82,7 +90,8 @@ Duration TrackingBudget::cold_walks(size_t whole_pages) const {
 
 bool TrackingBudget::allows(size_t faults, size_t pages, size_t whole_pages,
                             Duration allowance) const {
-  return faults < kQuietStepFaults || cost_of(faults) + reserve(pages, whole_pages) <= allowance;
+  return faults < kQuietStepFaults || (cost_of(faults + FaultAlarm::kPeriod) <= kMostInFaults &&
+                                       cost_of(faults) + reserve(pages, whole_pages) <= allowance);
 }
 
 }  // namespace tickrec::capture

@@ -29,6 +29,8 @@ class TrackingBudget {
                  const std::function<bool(size_t page)>& is_huge);
 
   const TrackingCosts& costs() const { return costs_; }
+  // What `is_huge` said of this page's whole huge page, before tracking split any.
+  bool was_huge(size_t page) const;
   // The most pages that are ever tracked: an escape takes longer the more there are.
   size_t reach() const { return reach_; }
   // The pages to track in a room whose steps are like this one, or none if it had better scan.

@@ -32,8 +32,8 @@ TEST(TrackingBudget, ReachesAsFarAsAnEscapeCanLift) {
 
 TEST(TrackingBudget, TheReferenceRoomIsTrackedWholeOnAUsualMachine) {
   for (const Duration timed : {500ns, 1100ns, 1600ns}) {
-    const TrackingBudget budget(TrackingCosts::from_warm_fault(timed), Capture::kAllowance, kPages,
-                                [](size_t) { return true; });
+    const TrackingBudget budget(TrackingCosts::from_warm_fault(timed),
+                                Capture::kAllowanceWithEscape, kPages, [](size_t) { return true; });
     EXPECT_EQ(budget.worth_tracking({5, false}), kPages);
   }
 }

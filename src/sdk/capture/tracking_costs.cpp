@@ -10,19 +10,20 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kColdFactor = 2;
-constexpr Duration kLeastFaultCost = 2200ns;
+// With the counting for FaultAlarm, which is over a third of it.
+constexpr Duration kLeastFaultCost = 2900ns;
 constexpr size_t kPagesTimed = 64;
 // A machine is at its slowest while many rooms start together, and a room that judged it by that
 // moment would scan for the rest of its life.
 constexpr int kMostTimings = 20;
 constexpr Duration kPauseBetweenTimings = 25ms;
 
-constexpr int kFaultsPerSplit = 9;
-constexpr int kFaultsPerColdWalk = 23;
+constexpr int kFaultsPerSplit = 7;
+constexpr int kFaultsPerColdWalk = 18;
 // Lifting reads the kernel's record of each page. Those of a huge page lie together, and those of
 // small ones are a cache miss each.
-constexpr int kHugeLiftsPerFault = 36;
-constexpr int kSmallLiftsPerFault = 9;
+constexpr int kHugeLiftsPerFault = 26;
+constexpr int kSmallLiftsPerFault = 8;
 
 Duration time_a_fault() {
   const Mapping memory(kPagesTimed * kPageBytes);

@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kPages = 4000;  // More than may be open, or are always hashed.
+constexpr size_t kPages = 4000;  // More than may be open.
 constexpr size_t kHotPages = 600;
 
 // A sanitizer would add page faults of its own.
@@ -22,8 +22,13 @@ __attribute__((no_sanitize("address", "thread"))) void write_each_page(std::span
 
 // A room whose marks are dear. Like a game, it leaves none in a step that needs none.
 class LongSteps {
+  Bell scanned_;
+
  public:
-  explicit LongSteps(uint64_t seed) : random_(seed) { game::cards::map_table(); }
+  explicit LongSteps(uint64_t seed, size_t pages = kPages)
+      : world(pages * kPageBytes, 2 * pages * kPageBytes), random_(seed) {
+    game::cards::map_table();
+  }
 
   size_t below(size_t limit) { return random_() % limit; }
   size_t pages() const { return world.memory().pages(); }
@@ -51,27 +56,45 @@ class LongSteps {
     if (!has_marks_) game::cards::mark_unseen();
     capture.begin_step();
     game();
-    return capture.end_step(has_marks_ ? marks_cost : 0s);
+    ++step_;
+    return capture.end_step({.by_marks = has_marks_ ? marks_cost : 0s,
+                             .outlasted_marks_at = has_marks_ && outlasts_marks ? 5ms : 0ms,
+                             .game = game_time});
   }
   void check(const std::function<void()>& game) {
     const std::optional<StateHash> at_once = run(game);
+    const auto is_scanned = [&] { return capture_feed->hash_of(step_).has_value(); };
+    ASSERT_TRUE(at_once || scanned_.wait_until(is_scanned, 10min));
     ASSERT_EQ(at_once ? at_once : capture.settle(), truth());
   }
   // Returns whether it came to need none.
   bool play_until_marks_go(int most_steps = 200) {
-    for (int step = 0; step < most_steps && capture.needs_marks(); ++step)
-      check([&] { write_as_usual(); });
+    for (int step = 0; step < most_steps && capture.needs_marks(); ++step) play(1);
     return !capture.needs_marks();
+  }
+  void play(int steps) {
+    for (int step = 0; step < steps; ++step) check([&] { write_as_usual(); });
+  }
+  size_t protected_pages() const {
+    size_t count = pages();
+    PageMap map(world.bytes());
+    for (const PageMap::Run& run : map.written(PageMap::Then::kLeaveOpen))
+      count -= run.end - run.first;
+    return count;
   }
 
   Duration marks_cost = 600us;
-  ScratchWorld world{kPages * kPageBytes, 2 * kPages* kPageBytes};
+  bool outlasts_marks = false;
+  Duration game_time = 8ms;
+  ScratchWorld world;
   std::unique_ptr<CaptureFeed> capture_feed = std::make_unique<CaptureFeed>();
-  Capture capture{world.memory(), Step(), *capture_feed, Tracking::kMarks};
+  Capture capture{world.memory(), Step(), *capture_feed, Tracking::kMarks,
+                  [this](Step) { scanned_.ring(); }};
 
  private:
   std::mt19937_64 random_;
   bool has_marks_ = true;
+  Step step_;
 };
 
 class WorkingSetTest : public testing::Test {
@@ -81,9 +104,15 @@ class WorkingSetTest : public testing::Test {
   }
 
   // A room that finds page faults very slow as it opens keeps its marks, so this may open several.
+  // It returns once the room protects a good part of its world.
   LongSteps& open_without_marks() {
     for (int tries = 0; tries < 100; ++tries) {
-      if (room_.emplace(++seed_).play_until_marks_go()) return *room_;
+      LongSteps& room = room_.emplace(++seed_);
+      room.outlasts_marks = true;
+      if (!room.play_until_marks_go()) continue;
+      room.play(40);
+      while (room.protected_pages() < 1000 && !room.capture.needs_marks()) room.play(1);
+      if (!room.capture.needs_marks()) return room;
     }
     throw std::runtime_error("no room left its marks");
   }
@@ -133,7 +162,7 @@ TEST_F(WorkingSetTest, EveryStepIsHashedWithNoIdleTime) {
       room.write_as_usual();
       truth = room.truth();
     });
-    ASSERT_EQ(at_once ? at_once : room.capture.settle(room.capture.catch_up()), truth) << step;
+    ASSERT_EQ(at_once ? at_once : room.capture.catch_up(), truth) << step;
   }
   EXPECT_FALSE(room.capture.needs_marks());
 }
@@ -146,7 +175,7 @@ TEST_F(WorkingSetTest, ARewriteCausesFewFaults) {
     room.write_all();
     faults += FaultAlarm::faults();
   });
-  EXPECT_LT(faults, 900);  // 2 ms of them.
+  EXPECT_LT(faults, 400);  // 1.2 ms of them.
 }
 
 TEST_F(WorkingSetTest, ARewriteEscapesAndMarksTakeOverForAWhile) {
@@ -164,7 +193,7 @@ TEST_F(WorkingSetTest, AStepThatGrowsAndFillsItsWorldDoesNotEscapeAndNeedsNoIdle
     write_each_page(room.world.bytes().subspan(kPages * kPageBytes));
     room.write_as_usual();
   });
-  if (!hash) hash = room.capture.settle(room.capture.catch_up());
+  if (!hash) hash = room.capture.catch_up();
   EXPECT_EQ(room.capture.escapes(), 0U);
   EXPECT_EQ(hash, room.truth());
   room.check([&] { room.write_as_usual(); });
@@ -179,16 +208,16 @@ TEST_F(WorkingSetTest, AfterGrowthThatIsNotUsedARewriteStillCausesFewFaults) {
     for (size_t page = 0; page < kPages; ++page) room.write(page);
     faults += FaultAlarm::faults();
   });
-  EXPECT_LT(faults, 900);
+  EXPECT_LT(faults, 400);
   EXPECT_EQ(room.capture.escapes(), 1U);
 }
 
 TEST_F(WorkingSetTest, MarksComeBackWhenTooManyPagesAreOpen) {
   LongSteps& room = open_without_marks();
-  size_t hot = 2 * kHotPages;
-  for (; hot < kPages && !room.capture.needs_marks(); hot += 20) {
+  for (size_t hot = 2 * kHotPages; hot < 2 * kPages && !room.capture.needs_marks(); hot += 20) {
     room.check([&] {
-      for (size_t page = 0; page < hot; page += page < 2 * kHotPages ? 2 : 1) room.write(page);
+      for (size_t page = 0; page < std::min(hot, kPages); page += page < 2 * kHotPages ? 2 : 1)
+        room.write(page);
     });
   }
   EXPECT_TRUE(room.capture.needs_marks());
@@ -213,15 +242,48 @@ TEST_F(WorkingSetTest, ScatteredWritesKeepTheirMarksAndCauseNoFaults) {
   EXPECT_EQ(room.capture.escapes(), 0U);
 }
 
-TEST_F(WorkingSetTest, DoesNotStartFromStepsThatPutItOff) {
-  LongSteps room(1);
-  for (int step = 0; step < 50; ++step) {
-    room.check([&] {
-      room.write_as_usual();
-      room.capture.put_off_working_set();
-    });
-    ASSERT_TRUE(room.capture.needs_marks());
+TEST_F(WorkingSetTest, WithIdleTimeItProtectsNoMoreThanItCanLift) {
+  LongSteps& room = open_without_marks();
+  room.check([&] { room.grow(kPages); });  // Small pages, which cost the most.
+  for (int step = 0; step < 60; ++step) {
+    room.play(1);
+    ASSERT_FALSE(room.capture.needs_marks());
+    ASSERT_LE(room.capture.lift_time(), WorkingSet::kMostLift);
   }
+  EXPECT_LT(room.protected_pages(), room.pages() - kPages / 2);
+}
+
+TEST_F(WorkingSetTest, OnAFullCoreItProtectsMoreAndThenLessAgain) {
+  LongSteps& room = open_without_marks();
+  room.check([&] { room.grow(kPages); });
+  for (int step = 0; step < 20; ++step) {
+    room.capture.note_wait();
+    room.play(1);
+  }
+  EXPECT_FALSE(room.capture.has_idle_time());
+  EXPECT_GT(room.capture.lift_time(), WorkingSet::kMostLift);
+  room.play(100);
+  EXPECT_TRUE(room.capture.has_idle_time());
+  EXPECT_LE(room.capture.lift_time(), WorkingSet::kMostLift);
+}
+
+TEST_F(WorkingSetTest, ItEndsOnceStepsAreShortIfItLeavesPartOfTheWorldOpen) {
+  LongSteps& room = open_without_marks();
+  room.check([&] { room.grow(kPages); });
+  room.play(300);
+  EXPECT_FALSE(room.capture.needs_marks());
+  room.outlasts_marks = false;
+  room.marks_cost = 100us;
+  room.game_time = 1ms;
+  room.play(300);
+  EXPECT_TRUE(room.capture.needs_marks());
+}
+
+TEST_F(WorkingSetTest, AWorldThatWouldMostlyStayOpenKeepsItsMarks) {
+  LongSteps& room = room_.emplace(1, 20'000);
+  room.check([&] { room.write_all(); });
+  room.outlasts_marks = true;
+  EXPECT_FALSE(room.play_until_marks_go(10));
 }
 
 }  // namespace

@@ -135,6 +135,10 @@ void tickrec_room_read_stats(const tickrec_room* room, tickrec_room_stats* stats
   room::StepRecording* const recording = room->recording();
   if (recording == nullptr) return;
   const shared_memory::RoomStats read = recording->link().shared().counters.read();
+  const room::StepRecording::Hurry& hurry = recording->hurry();
+  const auto in_us = [](capture::Duration time) -> uint64_t {
+    return time / std::chrono::microseconds(1);
+  };
   *stats = {.steps = read.steps,
             .unhashed_steps = read.unhashed_steps,
             .unlogged_steps = read.unlogged_steps,
@@ -145,5 +149,9 @@ void tickrec_room_read_stats(const tickrec_room* room, tickrec_room_stats* stats
             .steps_over_2ms = read.steps_over_2ms,
             .tracks_writes = read.tracks_writes,
             .uplink_pid = recording->uplink_pid(),
-            .uplink_restarts = read.uplink_restarts};
+            .uplink_restarts = read.uplink_restarts,
+            .full_core_steps = hurry.full_core_steps,
+            .hurried_steps = hurry.steps,
+            .hurried_total_us = in_us(hurry.total),
+            .hurried_max_us = in_us(hurry.most)};
 }

@@ -25,8 +25,7 @@ constexpr int kMostPercent = 70;
 // In a virtual machine, where it was measured. Elsewhere it is less.
 constexpr Duration kCostOfLook = 35us;
 
-// When a step escapes. An escape costs a scan, for which a busy core has no time, so it must be
-// sure.
+// When a step escapes.
 struct Rule {
   Duration allowance;
   double least_looks;
@@ -36,10 +35,12 @@ struct Rule {
 constexpr double kDenseShare = 0.45;
 constexpr double kLooksInDenseCode = 3;
 constexpr Duration kBetweenLooksInDenseCode = 100us;
-// In ordinary code it grows slowly, and one look says little.
+// In ordinary code it grows slowly, and one look says little. An escape costs a scan, for which a
+// full core has no time, so there it must be sure.
 constexpr Rule kOrdinaryRule{MarkAllowance::kMost, 10, 500us};
-// For such a step that need not be sure. It leaves time to log a level's files, with cold caches.
-constexpr Rule kEarlyRule{1ms, 3, 500us};
+// With idle time. The rest of 1.5 ms is for the escape, or else for listing the marks.
+constexpr Duration kBoundedAllowance = 1000us;
+constexpr Duration kBetweenBoundedLooks = 500us;
 // That of a loop of stores. Ordinary code can pass for dense in three looks.
 constexpr double kFloodShare = 0.58;
 // For jobs that only other threads have run. Marks slow a typical game by no more.
@@ -115,9 +116,10 @@ MarkAllowance::~MarkAllowance() {
   timer_delete(timer);
 }
 
-void MarkAllowance::begin_step(Duration spent) {
+void MarkAllowance::begin_step(Duration spent, bool has_idle_time, Duration end) {
   share_in_jobs_ = kUnseenShare;
-  dense_allowance_ = kMost - spent;
+  spent_ = spent + end;
+  has_idle_time_ = has_idle_time;
   share_.begin_step();
   MarkedCode::follow_suspension();
   added_ = step_time_ = Duration();
@@ -125,7 +127,7 @@ void MarkAllowance::begin_step(Duration spent) {
   faults_before_ = faults_ = capture::FaultAlarm::faults();
   give_way_to_any_debugger(nullptr);  // First, or its breakpoints would be covered by detours.
   stepping_ = MarkedCode::resume();
-  if (stepping_) look_in(time_to_spend(kMost));
+  if (stepping_) look_in(first_look_ = time_to_spend(kMost - end));
   give_way_to_any_debugger(nullptr);  // One that came before the timer was set.
 }
 
@@ -135,19 +137,17 @@ void MarkAllowance::skip_step() {
   MarkedCode::suspend();
 }
 
-Duration MarkAllowance::end_step() {
+capture::StepTimes MarkAllowance::end_step() {
   const bool has_marks = stepping_.exchange(false);  // First, so that no look comes after it.
   if (has_escaped_.exchange(false)) {
     stop_timer();
-    early_escape_.note_escape(step_time_, capture::thread_cpu_time() - looked_at_);
-  } else {
-    early_escape_.note_no_escape();
+    return {.by_marks = added_, .outlasted_marks_at = is_dense_ ? 0s : step_time_};
   }
-  if (!has_marks) return added_;
+  if (!has_marks) return {.by_marks = added_};
   stop_timer();
-  if (share_.looks() == 0) return added_;
+  if (share_.looks() == 0) return {.by_marks = added_};
   const Duration since_look = std::min(capture::thread_cpu_time() - looked_at_, next_look_);
-  return added_.load() + part_of(since_look, share_.likely());
+  return {.by_marks = added_.load() + part_of(since_look, share_.likely())};
 }
 
 bool MarkAllowance::give_way_to_any_debugger(ucontext_t* interrupted) {
@@ -188,6 +188,9 @@ double MarkAllowance::share_at(const ucontext_t& interrupted) {
 void MarkAllowance::look(ucontext_t& interrupted) {
   const Duration since_look = take_time_since_look();
   step_time_ += std::min(since_look, next_look_ + kMostLate);
+  // The timer counts the time of other threads too. Looks that this brings forward would give the
+  // start of a step too much weight, and marks cannot have spent their allowance yet.
+  if (const Duration rest = first_look_ - step_time_; rest > kMostLate) return look_in(rest);
   const double here = share_at(interrupted);
   share_.add_look(was_in_page_fault(interrupted) ? 0 : here);
   const int64_t faults = capture::FaultAlarm::faults();
@@ -198,17 +201,21 @@ void MarkAllowance::look(ucontext_t& interrupted) {
   const auto added_at = [&](double share) {
     return part_of(step_time_, share) + part_of(kCostOfLook, share_.looks());
   };
+  const auto is_dense = [&](double share) { return share >= kDenseShare && !is_filling; };
   const auto rule_for = [&](double share) {
-    if (share >= kDenseShare && !is_filling)
-      return Rule{dense_allowance_, kLooksInDenseCode, kBetweenLooksInDenseCode};
-    return early_escape_.applies() ? kEarlyRule : kOrdinaryRule;
+    if (is_dense(share))
+      return Rule{kMost - spent_.load(), kLooksInDenseCode, kBetweenLooksInDenseCode};
+    if (has_idle_time_) return Rule{kBoundedAllowance - spent_.load(), 1, kBetweenBoundedLooks};
+    return kOrdinaryRule;
   };
   added_ = added_at(share_.likely());
-  const Rule rule = rule_for(share_.likely());
-  const bool is_spent = share_.looks() >= rule.least_looks && added_.load() > rule.allowance;
+  is_dense_ = is_dense(share_.suspected());
+  const double share = has_idle_time_ ? share_.cautious() : share_.likely();
+  const Rule rule = rule_for(share);
+  const bool is_spent = share_.looks() >= rule.least_looks && added_at(share) > rule.allowance;
   if (!is_spent && !has_filled_too_much) {
     // Looks are dear, so the next one comes no sooner than the allowance could be spent.
-    const double worst = std::max(share_.suspected(), share_.likely());
+    const double worst = std::max(share_.suspected(), share);
     const Rule strictest = rule_for(worst);
     return look_in(std::max(time_to_spend(strictest.allowance - added_at(worst)),
                             strictest.least_between_looks));

@@ -30,6 +30,15 @@ class MarkShare {
     const double variance = std::max(0.0, sum_of_squares_ / looks_ - suspected() * suspected());
     return std::max(usual_, suspected() - kStandardErrors * std::sqrt(variance / (looks_ - 1)));
   }
+  // What a bound must allow for. It leans to too much, and most in a young room, whose looks are
+  // few and whose marked code is cold.
+  double cautious() const {
+    const double before =
+        (kMargin * usual_ * remembered_ + kYoungShare * kYoungLooks) / (remembered_ + kYoungLooks);
+    const double cold = 1 + kYoungLooks / (remembered_ + kYoungLooks);
+    return std::max(
+        likely(), (cold * sum_ + kLooksOfEarlierSteps * before) / (looks_ + kLooksOfEarlierSteps));
+  }
 
  private:
   static constexpr double kLooksRemembered = 256;  // A few seconds of a heavy room.
@@ -37,6 +46,10 @@ class MarkShare {
   static constexpr double kMostUsual = 0.2;
   static constexpr double kLeastLooks = 3;  // Fewer have no spread to speak of.
   static constexpr double kStandardErrors = 2;
+  static constexpr double kMargin = 1.5;
+  static constexpr double kYoungShare = 0.35;  // As if so many looks had found it.
+  static constexpr double kYoungLooks = 8;
+  static constexpr double kLooksOfEarlierSteps = 16;  // They weigh as much as so many of its own.
 
   double looks_ = 0;
   double sum_ = 0;

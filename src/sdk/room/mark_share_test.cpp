@@ -29,5 +29,15 @@ TEST(MarkShare, DenseStepsDoNotMakeTheNextOneDense) {
   EXPECT_LE(likely_after(share, {0, 0, 0}), 0.2);
 }
 
+TEST(MarkShare, CautionIsGreatestInAYoungRoomAndFadesWhereLooksFindNoMarks) {
+  MarkShare share;
+  EXPECT_EQ(likely_after(share, {0}), 0);
+  EXPECT_GT(share.cautious(), 0.25);
+  for (int step = 0; step < 1000; ++step) likely_after(share, {0});
+  EXPECT_LT(share.cautious(), 0.02);
+  for (int step = 0; step < 1000; ++step) likely_after(share, {0, 0.3, 0});
+  EXPECT_GT(share.cautious(), 1.3 * share.likely());
+}
+
 }  // namespace
 }  // namespace tickrec::room

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <atomic>
 #include <set>
 
 #include "sdk/capture/capture.hpp"
@@ -25,6 +27,20 @@ class StepRecording {
     std::vector<std::string> uplink_command;  // If empty, steps are hashed but nothing is kept.
     std::filesystem::path folder;             // That the command records to, if any.
     std::function<void(Step, std::optional<StateHash>)> on_hash;
+  };
+
+  // What a lack of idle time has cost: the steps that first finished the hash of the one before.
+  struct Hurry {
+    void add(capture::Duration time) {
+      ++steps;
+      total = total.load() + time;
+      most = std::max(most.load(), time);
+    }
+
+    std::atomic<uint64_t> steps;
+    std::atomic<capture::Duration> total;
+    std::atomic<capture::Duration> most;
+    std::atomic<uint64_t> full_core_steps;  // They had no bound.
   };
 
   // Records the world as it is now as the session's first step, which sent `messages`.
@@ -53,6 +69,7 @@ class StepRecording {
   bool is_kept() const { return keeper_.has_value(); }
   const shared_memory::SessionStart& start() const { return options_.start; }
   shared_memory::RoomEnd& link() { return link_; }
+  const Hurry& hurry() const { return hurry_; }
   pid_t uplink_pid() const { return keeper_ ? keeper_->pid() : 0; }
 
   // Empty, unless test_hooks.cpp is linked.
@@ -87,6 +104,10 @@ class StepRecording {
   capture::Duration last_step_cost_{};  // What recording added in and after the last step.
   capture::Duration added_{};
   capture::Duration game_began_{};  // On the tick thread's own clock.
+  capture::Clock::time_point stepped_at_;
+  Hurry hurry_{};
+  bool is_hurried_ = false;  // The step that is about to begin.
+  bool has_told_of_hurry_ = false;
   uint64_t tick_thread_ = 0;
 };
 

@@ -22,8 +22,9 @@ def test_a_step_that_reads_a_very_large_file_can_be_marked(serve, tmp_path):
     server.expect_identical()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a heavy step needs idle time")
 def test_heavy_steps_with_no_time_between_them_are_all_hashed(serve):
     server = serve(hasty=1)
     server.do("play", 50, 0, 0, "rewrite")
-    assert server.describe()["unhashed"] == 0
+    counts = server.describe()
+    assert counts["unhashed"] == 0
+    assert counts["full_core"] > 0 and counts["hurried_us"] > counts["hurried"] > 0
