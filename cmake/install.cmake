@@ -27,5 +27,5 @@ write_basic_package_version_file(tickrec-config-version.cmake COMPATIBILITY Same
 install(FILES ${PROJECT_BINARY_DIR}/tickrec-config.cmake
   ${PROJECT_BINARY_DIR}/tickrec-config-version.cmake
   cmake/tickrec_add_game.cmake cmake/game_exports.ld cmake/game_sections.ld cmake/function_entry.specs
-  cmake/bind_names.awk cmake/late_bindings.awk
+  cmake/bind_names.awk cmake/late_bindings.awk cmake/loop_calls.awk
   DESTINATION ${package_folder})

@@ -812,7 +812,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Other promises
 
-- [A server that calls `tickrec_parallel_for` does not link](server-lacks-parallel-for.md): **open**
+- [A server that calls `tickrec_parallel_for` does not link](server-lacks-parallel-for.md)
 - [A real change is `inconclusive` if the patch also reshapes a struct that the game casts](cast-struct-doubts-a-change.md): **open**
 - [A true fix is `inconclusive` if its check fails once a lobby's player has come back](early-joiner-rejoins-closed-lobby.md): **open**
 - [A server's C++ library did not link if two of its files used one template](library-with-shared-template.md)

@@ -9,6 +9,7 @@
 #include "game/instrument/assembler.hpp"
 #include "game/instrument/call_places.hpp"
 #include "game/instrument/entries.hpp"
+#include "game/instrument/merges.hpp"
 #include "game/instrument/spin_loops.hpp"
 #include "game/runtime/instructions.hpp"
 
@@ -86,7 +87,8 @@ void write_spin(const Instruction& jump, uint64_t counter, Assembler& out) {
 }  // namespace
 
 bool InstructionStubs::needs_stub(const Instruction& instruction) const {
-  return instruction.asks != Asks::kNothing || spins_.contains(instruction.address);
+  return instruction.asks != Asks::kNothing || spins_.contains(instruction.address) ||
+         merges_.contains(instruction.address);
 }
 
 InstructionStubs::InstructionStubs(const elf::File& library)
@@ -95,6 +97,7 @@ InstructionStubs::InstructionStubs(const elf::File& library)
   for (size_t index = 0; index < code_.size(); ++index) {
     if (is_server && closes_spin_loop(code_, index) && !is_tickrecs(library, code_[index].address))
       spins_.insert(code_[index].address);
+    if (is_server && needs_turn(library, code_, index)) merges_.insert(code_[index].address);
     if (!needs_stub(code_[index]) || (!runs_.empty() && index <= runs_.back().last)) continue;
     if (is_jumped_to_.empty())
       is_jumped_to_ = with_jump_targets(code_, find_entries(library, code_).is_entry);
@@ -157,7 +160,8 @@ void InstructionStubs::add_host(size_t cramped, std::vector<bool>& is_taken) {
     return;
   }
   for (size_t next = index; next <= runs_[cramped].last; ++next) {
-    if (code_[next].asks != Asks::kNothing) unmovable_.push_back(code_[next].address);
+    if (code_[next].asks != Asks::kNothing || merges_.contains(code_[next].address))
+      unmovable_.push_back(code_[next].address);
   }
 }
 
@@ -212,6 +216,8 @@ void InstructionStubs::write_stub(const Run& run, uint64_t recorder, Assembler& 
                                   std::vector<CallSite>& calls) const {
   const std::span instructions(&code_[run.first], run.count());
   for (const Instruction& instruction : instructions) {
+    if (merges_.contains(instruction.address))
+      out.call_with(recorder, static_cast<uint8_t>(Event::kTurn), {});
     if (instruction.target == 0) {
       write_recorded(instruction, recorder, out, calls);
     } else if (spins_.contains(instruction.address)) {

@@ -10,7 +10,8 @@ namespace tickrec::marks {
 
 // Moves each instruction whose result a re-run could not repeat, such as rdtsc, into a stub that
 // records it (src/game/runtime/instructions.hpp). A jump to the stub takes its place, and that of
-// as many neighbours as a jump needs. A server's spin loops get stubs too: see spin_loops.hpp.
+// as many neighbours as a jump needs. A server's spin loops get stubs too, and so do the ends of
+// its reductions: see spin_loops.hpp and merges.hpp.
 class InstructionStubs {
  public:
   explicit InstructionStubs(const elf::File& library);
@@ -46,7 +47,7 @@ class InstructionStubs {
   const elf::File& library_;
   const Code code_;
   std::vector<bool> is_jumped_to_;
-  std::set<uint64_t> spins_;
+  std::set<uint64_t> spins_, merges_;
   std::vector<Run> runs_;
   std::vector<uint64_t> unmovable_;
 };

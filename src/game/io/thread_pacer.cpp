@@ -1,7 +1,8 @@
 #include "game/io/thread_pacer.hpp"
 
-#include <ctime>
 #include <utility>
+
+#include "game/io/work_time.hpp"
 
 namespace tickrec::game {
 namespace {
@@ -15,18 +16,13 @@ constexpr int kMostOfLateThread = 5;  // Once the work should have ended.
 // that, and the last of them may be the one that sends.
 constexpr uint32_t kUsualRuns = 256;
 
-template <clockid_t clock>
-ThreadPacer::Duration read() {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
+ThreadPacer::Duration wall_time() { return std::chrono::steady_clock::now().time_since_epoch(); }
 
 }  // namespace
 
 ThreadPacer& ThreadPacer::of_process() {
   static ThreadPacer& pacer =  // A room may close as the process exits.
-      *new ThreadPacer({read<CLOCK_MONOTONIC>, read<CLOCK_THREAD_CPUTIME_ID>});
+      *new ThreadPacer({wall_time, work_time});
   return pacer;
 }
 

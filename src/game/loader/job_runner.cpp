@@ -16,8 +16,6 @@ namespace {
 
 using namespace ingame;
 
-// A machine has many rooms, so one does not take all of its cores unless it is told to.
-constexpr int kMostThreadsUnasked = 4;
 // Clearing this much of each stack is quicker than having its pages fault.
 constexpr uint64_t kUsualStackBytes = 16 << 10;
 // A gate passes on this much from above its caller's frame, in case that has arguments.
@@ -27,15 +25,21 @@ JobRunner* current = nullptr;
 
 void* at(uint64_t address) { return reinterpret_cast<void*>(address); }
 
-std::unique_ptr<JobScheduler> scheduler_called(std::string_view setting) {
-  if (setting == "find-races") return make_race_finder();
+unsigned threads_in(std::string_view setting) {
   unsigned threads = 0;
   const auto [end, error] = std::from_chars(setting.begin(), setting.end(), threads);
   if (error != std::errc() || end != setting.end() || threads < 1 || threads > kJobLanes) {
     fail(Cause::kInvalid, "TICKREC_JOB_THREADS is '{}'; give a number from 1 to {}",
          printable(setting), kJobLanes);
   }
-  return make_job_threads(threads);
+  return threads;
+}
+
+std::unique_ptr<JobScheduler> scheduler_called(std::string_view setting) {
+  constexpr std::string_view kTimer = "time-";
+  if (setting == "find-races") return make_race_finder();
+  if (setting.starts_with(kTimer)) return make_job_timer(threads_in(setting.substr(kTimer.size())));
+  return make_job_threads(threads_in(setting));
 }
 
 // What earlier calls left there differs between a live room and a restored one.
@@ -47,27 +51,43 @@ void wipe_stack(uint32_t lane) {
 
 }  // namespace
 
+unsigned job_threads_of_room() {
+  const char* const setting = std::getenv("TICKREC_JOB_THREADS");
+  return setting != nullptr ? threads_in(setting)
+                            : std::min(usable_processors(), kMostJobThreadsUnasked);
+}
+
 JobRunner::JobRunner() {
   const char* const setting = std::getenv("TICKREC_JOB_THREADS");
   is_chosen_ = setting != nullptr;
   scheduler_ = scheduler_called(is_chosen_ ? setting : "1");
+  if (const char* const threads = std::getenv(kServersThreadsVariable))
+    servers_threads_ = threads_in(threads);
   current = this;
 }
 
 JobRunner::~JobRunner() = default;
 
 void JobRunner::use_threads() {
-  if (is_chosen_) return;
-  scheduler_ =
-      make_job_threads(std::min(static_cast<int>(usable_processors()), kMostThreadsUnasked));
+  if (!std::exchange(is_chosen_, true)) scheduler_ = make_job_threads(job_threads_of_room());
+}
+
+void JobRunner::begin_servers_loop(const CallersStack& stack) {
+  if (!std::exchange(is_chosen_, true)) scheduler_ = make_job_threads(servers_threads_);
+  scheduler_->note_callers_stack(stack);
 }
 
 int64_t JobRunner::schedule(JobRequest request, uint32_t lane, EnterLane* enter) {
   const int games_errno = errno;
   int64_t answer = 0;
   try {
-    request == JobRequest::kRun ? current->run(lane, enter)
-                                : current->scheduler_->wait_for_turn(lane);
+    if (request == JobRequest::kRun) {
+      current->run(lane, enter);
+    } else if (request == JobRequest::kServersLoop) {
+      current->begin_servers_loop(*reinterpret_cast<const CallersStack*>(enter));
+    } else {
+      current->scheduler_->wait_for_turn(lane);
+    }
   } catch (const std::exception&) {
     answer = -ENOMEM;
   }

@@ -9,7 +9,8 @@ namespace tickrec::game {
 class FixedMapping;
 
 // The loader's side of a game's parallel loops: the lanes' stacks, and who runs them. A process has
-// one at a time. It uses one thread, unless use_threads() or TICKREC_JOB_THREADS says otherwise.
+// one at a time. It uses one thread, unless use_threads(), TICKREC_JOB_THREADS or
+// kServersThreadsVariable says otherwise.
 class JobRunner {
  public:
   // Throws kInvalid if that variable is.
@@ -28,12 +29,14 @@ class JobRunner {
 
  private:
   void run(uint32_t lanes, ingame::EnterLane* enter);
+  void begin_servers_loop(const ingame::CallersStack& stack);
   void map_stacks();
 
   std::vector<std::unique_ptr<FixedMapping>> stacks_;
   bool stacks_are_wiped_ = false;
   ingame::EnterLane* enter_ = nullptr;
-  bool is_chosen_ = false;  // By the variable.
+  bool is_chosen_ = false;
+  unsigned servers_threads_ = 1;
   std::unique_ptr<JobScheduler> scheduler_;
 };
 

@@ -18,10 +18,17 @@ class JobScheduler {
   using Enter = void (*)(uint32_t lane);
   virtual void run(uint32_t lanes, Enter enter) = 0;
   virtual void wait_for_turn(uint32_t lane) = 0;
+  // The loops that follow are started by a server's thread, whose jobs may share its variables.
+  virtual void note_callers_stack(const ingame::CallersStack& /*stack*/) {}
 };
 
 // On the calling thread, and on `threads` - 1 more, which start with the first loop.
 std::unique_ptr<JobScheduler> make_job_threads(unsigned threads);
+
+// What TICKREC_JOB_THREADS says, or else as many as suit this machine. Throws kInvalid if that is.
+unsigned job_threads_of_room();
+// A process that plays a recording has a server's loops run on this many threads, if it is set.
+constexpr const char* kServersThreadsVariable = "TICKREC_SERVERS_JOB_THREADS";
 
 // ---- About those threads. Each is safe in a signal handler ----
 
@@ -41,5 +48,8 @@ constexpr int kJobSignal = SIGVTALRM;
 // For the doctor: on the calling thread, and as nearly backwards as can be. It leaves the address
 // of a byte that two jobs wrote, with nothing to order them, in Exchange::race_address.
 std::unique_ptr<JobScheduler> make_race_finder();
+// For the doctor too: on the calling thread, while it works out what `threads` would have taken.
+// work_time() then goes by that.
+std::unique_ptr<JobScheduler> make_job_timer(unsigned threads);
 
 }  // namespace tickrec::game

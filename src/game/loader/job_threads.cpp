@@ -55,7 +55,7 @@ class JobThreads final : public JobScheduler {
     enter_ = enter;
     done_ = 0;
     unclaimed_ = up_to(lanes);
-    wake_helpers();
+    if (lanes > 1) wake_helpers();
     work();
     wait_until_done(up_to(lanes));
     busy_helpers = nullptr;

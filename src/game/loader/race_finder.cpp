@@ -56,12 +56,16 @@ class RaceFinder final : public JobScheduler {
     const uint64_t world_bytes = world_header().world_bytes();
     if (exchange().step % (1 + world_bytes / kWorldBytesForEveryStep) == 0) {
       watched_.emplace_back(kWorldAddress, world_bytes);
-      watched_.emplace_back(kStackTopAddress - kWatchedStackBytes, kWatchedStackBytes);
+      watched_.emplace_back(stack_.begin, stack_.end - stack_.begin);
     }
     enter_ = enter;
     next_ = lanes;
     run_the_rest();
     watched_.clear();
+  }
+
+  void note_callers_stack(const CallersStack& stack) override {
+    stack_ = {stack.begin / kPageBytes * kPageBytes, stack.end};
   }
 
   void wait_for_turn(uint32_t lane) override {
@@ -88,6 +92,7 @@ class RaceFinder final : public JobScheduler {
     }
   }
 
+  CallersStack stack_{kStackTopAddress - kWatchedStackBytes, kStackTopAddress};
   Enter enter_ = nullptr;
   uint32_t next_ = 0;
   bool has_turn_ = false;  // Of the lane that is running.

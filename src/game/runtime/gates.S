@@ -220,6 +220,30 @@ tickrec_clears_uppers:
   call_at_gate tickrec_wait_at_gate, tickrec_wait_for_turn
   call_at_gate tickrec_note_at_gate, tickrec_note_import
 
+// As tickrec_wait_for_turn(), but it keeps the upper parts of the vector registers too.
+  function tickrec_wait_keeping_vectors
+  push %rbp
+  .cfi_adjust_cfa_offset 8
+  .cfi_rel_offset %rbp, 0
+  mov %rsp, %rbp
+  .cfi_def_cfa_register %rbp
+  sub $VECTOR_BYTES, %rsp
+  and $-64, %rsp
+  xor %edx, %edx
+  .irp offset, 512, 520, 528, 536, 544, 552, 560, 568  // Its header.
+  mov %rdx, \offset(%rsp)
+  .endr
+  mov $VECTOR_PARTS, %eax
+  xsave (%rsp)
+  call tickrec_wait_for_turn
+  xor %edx, %edx
+  mov $VECTOR_PARTS, %eax
+  xrstor (%rsp)
+  leave
+  .cfi_def_cfa %rsp, 8
+  ret
+  end tickrec_wait_keeping_vectors
+
   function tickrec_ask_scheduler
   lea tickrec_scheduler(%rip), %r11
   jmp tickrec_pass_gate

@@ -309,6 +309,7 @@ extern "C" [[gnu::noinline, gnu::used]] void tickrec_note_threads_result(Event e
 
 // The event is below the registers, and below that is the address in the stub to return to.
 extern "C" void tickrec_take_result(Event event, uint64_t* registers, uint64_t frame_pointer) {
+  if (event == Event::kTurn) return take_turn_keeping_vectors();
   if (!must_be_reproducible() || !process.may_change_world) return;
   if (!is_in_call()) return tickrec_note_threads_result(event);
   LaneResults& lane = lanes[lane_number()];
@@ -346,6 +347,8 @@ extern "C" void tickrec_take_result(Event event, uint64_t* registers, uint64_t f
       return;
     case Event::kSystemCall:
       return take_system_call(lane, path(), registers[0], registers[1], registers[2]);
+    case Event::kTurn:
+      return;
   }
 }
 

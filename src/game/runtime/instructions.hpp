@@ -29,6 +29,7 @@ enum class Event : uint64_t {
   kBeforeSystemCall,  // rax.
   kSystemCall,        // rax, rdi and rsi.
   kEventCount,        // rax and rdx, of rdpmc.
+  kTurn,              // None. It comes before an instruction that must wait for its job's turn.
 };
 
 // A stub's call of the recorder, or a call that leads to a stub's function.

@@ -34,11 +34,6 @@ struct Loop {
   // The step's floating-point modes, which its jobs have as they would in a plain loop.
   uint32_t mxcsr = 0;
   uint16_t x87_control = 0;
-
-  // Where the numbers of the first `lane` lanes end.
-  size_t end_of(uint32_t lane) const {
-    return count / lanes * lane + std::min<size_t>(lane, count % lanes);
-  }
 } loop;
 
 // That of a function's static, which a job of the running loop has made. The compiler's own test of
@@ -70,6 +65,12 @@ bool can_use_lanes() { return allocates_in_world() && is_on_game_stack() && !is_
 
 void meet_scheduler(uint64_t schedule_jobs) { tickrec_scheduler.function = schedule_jobs; }
 
+void name_callers_stack(const CallersStack& stack) {
+  if (tickrec_scheduler.function == 0) return;
+  tickrec_ask_scheduler(JobRequest::kServersLoop, 1,
+                        reinterpret_cast<EnterLane*>(reinterpret_cast<uint64_t>(&stack)));
+}
+
 extern "C" {
 
 void tickrec_wait_for_turn() {
@@ -87,7 +88,8 @@ void tickrec_wait_for_turn() {
   asm volatile("ldmxcsr %0; fldcw %1" ::"m"(loop.mxcsr), "m"(loop.x87_control) : "memory");
   try {
     TICKREC_NOTE_ESCAPING_THROWS();
-    loop.job(loop.context, loop.end_of(number - 1), loop.end_of(number));
+    loop.job(loop.context, end_of_share(loop.count, loop.lanes, number - 1),
+             end_of_share(loop.count, loop.lanes, number));
   } catch (const std::exception& exception) {
     fail_call("a job threw an exception: %s", exception.what());
   } catch (...) {

@@ -27,6 +27,7 @@ extern std::array<Lane, 1 + kJobLanes> tickrec_lanes;
 // In enter.S. Abandons the lane's stack, and returns to whoever entered it.
 [[noreturn]] void tickrec_leave(Lane* lane);
 void tickrec_wait_for_turn();
+void tickrec_wait_keeping_vectors();  // In gates.S.
 }
 
 inline uint64_t stack_address() { return reinterpret_cast<uint64_t>(__builtin_frame_address(0)); }
@@ -45,6 +46,14 @@ inline bool is_in_job() { return lane_number() != 0; }
 inline void take_turn() {
   if (lane().lacks_turn) tickrec_wait_for_turn();
 }
+
+// The same in the middle of the game's code, which may have whole vector registers in use.
+inline void take_turn_keeping_vectors() {
+  if (lane().lacks_turn) tickrec_wait_keeping_vectors();
+}
+
+// For a server, before each of its loops.
+void name_callers_stack(const CallersStack& stack);
 
 void meet_scheduler(uint64_t schedule_jobs);
 

@@ -45,6 +45,7 @@ void tickrec_put_input(uint32_t player, const void* input, size_t size) {
   if (size > TICKREC_INPUT_BYTES)
     fail_call("it gave tickrec_put_input() %zu bytes; the limit is %d", size, TICKREC_INPUT_BYTES);
   if (size == 0) return;
+  take_turn();
   std::memcpy(mempcpy(input_buffer.data(), &player, sizeof player), input, size);
   ask_loader(Request::kPutInput, kSubject, 0, input_buffer.data(), sizeof player + size);
 }

@@ -73,6 +73,7 @@ int __wrap___cxa_atexit(void (*run)(void*), void* argument, void* module) {
 
 [[noreturn]] void __wrap__exit(int code) {
   if (is_in_outside_job()) exit_outside_job(__wrap__exit, code);
+  leave_loop_to({__wrap__exit, code});
   order_host(wire::Order::Kind::kExit, code & UINT8_MAX);
   stop_threads();
 }
@@ -86,6 +87,7 @@ int __wrap___cxa_at_quick_exit(void (*run)(), void* /*module*/) {
 
 [[noreturn]] void __wrap_quick_exit(int code) {
   if (is_in_outside_job()) exit_outside_job(__wrap_quick_exit, code);
+  leave_loop_to({__wrap_quick_exit, code});
   while (!quick_exit_handlers->empty()) {
     void (*const run)() = quick_exit_handlers->back();
     quick_exit_handlers->pop_back();
@@ -96,6 +98,7 @@ int __wrap___cxa_at_quick_exit(void (*run)(), void* /*module*/) {
 
 [[noreturn]] void __wrap_exit(int code) {
   if (is_in_outside_job()) exit_outside_job(__wrap_exit, code);
+  leave_loop_to({__wrap_exit, code});
   destroy_thread_locals();
   end_loaded_files();
   run_exit_handlers(nullptr);

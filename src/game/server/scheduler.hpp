@@ -40,6 +40,14 @@ extern const char outside_events;
 // that the others run and time passes. It keeps errno.
 void note_fruitless_poll();
 
+// A call such as exit(), for a thread to make in a job's place.
+struct Exit {
+  void (*call)(int);
+  int code;
+};
+// In a job of a parallel loop it does not return: the thread that started the loop exits.
+void leave_loop_to(Exit exit);
+
 // No thread ever runs again. Call it in a thread.
 [[noreturn]] void stop_threads();
 

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "base/text.hpp"
+#include "game/loader/job_scheduler.hpp"
 #include "game/runtime/exchange.hpp"
 #include "rerun/process/process_memory.hpp"
 
@@ -28,7 +29,9 @@ rerun::PlayerOptions options_for(GameProcess::Setting setting, os::Duration step
   }
   options.environment["TICKREC_ALLOW_IMPORTS"] = fmt::to_string(fmt::join(allowed, ","));
   options.environment["TICKREC_JOB_THREADS"] =
-      setting == GameProcess::Setting::kJobsBackwards ? "find-races" : "1";
+      setting == GameProcess::Setting::kJobsBackwards ? "find-races"
+      : setting == GameProcess::Setting::kLive ? fmt::format("time-{}", game::job_threads_of_room())
+                                               : "1";
   return options;
 }
 

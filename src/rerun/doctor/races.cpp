@@ -24,7 +24,7 @@ std::optional<Finding> shared_write(const GameProcess& backwards, Step step) {
                  "shared_write",
                  fmt::format("Two jobs of step {} write the same place.", step),
                  {address < ingame::kWorldAddress
-                      ? "a local variable of the step"
+                      ? "a local variable of the code that starts the loop"
                       : printable(types::AddressNamer(world).locate(address).name)},
                  "Two threads may lose a write there. Use a mutex, or give each job a place of its "
                  "own. If it is an atomic whose order does not matter, add --allow shared_write.",

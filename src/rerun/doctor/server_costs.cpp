@@ -4,7 +4,9 @@
 #include <span>
 
 #include "base/readings.hpp"
+#include "game/loader/job_scheduler.hpp"
 #include "game/runtime/thread_slices.hpp"
+#include "rerun/doctor/races.hpp"
 #include "state/types/threads.hpp"
 
 namespace tickrec::doctor {
@@ -27,8 +29,9 @@ Finding too_slow(std::string how) {
           "too_slow",
           "Its work does not fit in its steps, since all its threads share one core.",
           {std::move(how)},
-          "Give a frame less work, or move work to other cores with tickrec_run_outside(). If its "
-          "rooms have faster cores than this machine, add --allow too_slow.",
+          "Give a frame less work, or move work to other cores with a parallel loop or "
+          "tickrec_run_outside(). If its rooms have faster cores than this machine, or more, add "
+          "--allow too_slow.",
           Finding::Risk::kOpen};
 }
 
@@ -38,6 +41,7 @@ void ServerCosts::note(const GameProcess& live) {
   work_ms_.push_back(std::chrono::duration<double, std::milli>(live.step_work()).count());
   const types::WorldView world = live.world();
   const std::vector<types::ThreadEntry> threads = types::threads_of(world.program(), world.world());
+  if (work_ms_.size() == 1) has_loops_ = has_parallel_loops(world.program());
   most_threads_ = std::max(most_threads_, threads.size());
   const auto is_interrupted = [](const types::ThreadEntry& thread) {
     return thread.record.state == ingame::ThreadRecord::State::kInterrupted;
@@ -73,6 +77,11 @@ void ServerCosts::add_findings(uint32_t steps_per_second, std::vector<Finding>& 
                   work_ms_.size()),
       fmt::format("a packet's wait for its step: {:.0f} ms on average, and up to {:.0f} ms",
                   step_ms / 2, step_ms)};
+  if (has_loops_) {
+    costs.places.push_back(
+        fmt::format("its parallel loops are counted as on {} of this machine's cores",
+                    game::job_threads_of_room()));
+  }
   costs.remedy =
       "`tickrec record` measures these with real players. A higher --rate shortens the wait, and "
       "tickrec/background.h moves long work out of the way.";

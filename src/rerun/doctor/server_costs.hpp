@@ -16,6 +16,7 @@ class ServerCosts {
   std::vector<double> work_ms_;     // Of each step.
   std::vector<double> frame_cuts_;  // 1 for a step that ran out of time in the middle of a frame.
   uint64_t interrupted_steps_ = 0;
+  bool has_loops_ = false;
   size_t most_threads_ = 0;
 };
 

@@ -54,7 +54,7 @@ std::vector<std::string> suspects_in(const types::WorldView& world) {
   const size_t most = suspects.size() + kMostGlobals;
   for (const elf::Symbol& symbol : file.symbols()) {
     if (outside != nullptr && symbol.address - outside->address < outside->data.size() &&
-        suspects.size() < most)
+        !elf::is_runtimes(symbol) && suspects.size() < most)
       suspects.push_back(fmt::format("{} is TICKREC_OUTSIDE, and not restored",
                                      printable(elf::demangle(symbol.name))));
   }

@@ -87,10 +87,3 @@ def test_half_a_frame_fails_no_check_though_the_window_ends_inside_it(servers):
     (servers.folder / "hits.lua").write_text("function check(w) expect(w.hits == 0) end")
     done = servers.tickrec("rerun", file, "--check", "hits.lua", code=None)
     assert done.returncode != CHECK_FAILED
-
-
-def test_a_server_that_calls_parallel_for_links(servers):
-    source = "#include <tickrec/jobs.h>" + edited(
-        SERVER, "/* more */", "static void job(void* context, size_t begin, size_t end) {}",
-        "/* frame */", "tickrec_parallel_for(16, job, 0);")
-    assert servers.build_text("server.c", source).exists()

@@ -58,10 +58,10 @@ int __wrap_flock(int descriptor, int operation) {
 void __wrap_flockfile(FILE* stream) {
   if (!is_in_thread()) return __real_flockfile(stream);
   while (!try_to_lock(stream)) {
-    wait({.key = stream,
-          .call = "flockfile",
-          .holder = stream_locks->at(stream).owner,
-          .is_for_lock = true});
+    wait_for_lock({.key = stream,
+                   .call = "flockfile",
+                   .holder = stream_locks->at(stream).owner,
+                   .is_for_lock = true});
   }
 }
 

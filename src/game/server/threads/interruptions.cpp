@@ -157,6 +157,7 @@ bool tickrec_end_slice(const Registers* registers) {
 // split a frame. So the thread that ends steps lets time pass only after very many.
 void tickrec_note_spin() {
   constexpr uint32_t kMostRounds = 64, kMostRoundsInFrame = 1 << 18;
+  if (running_team != nullptr && is_in_job()) return running_team->note_spin();
   if (!is_in_thread()) return;
   if (std::exchange(counts.calls_left_at_spin, tickrec_calls_left) != tickrec_calls_left)
     counts.spins = 0;

@@ -47,11 +47,11 @@ int wait_until_free(const volatile void* lock, const Patience& patience, const a
                     const auto& holder) {
   while (is_taken()) {
     if (!is_valid(patience.end) || !can_time_waits(patience.clock)) return EINVAL;
-    const bool was_woken = wait({.key = const_cast<const void*>(lock),
-                                 .deadline_ns = deadline_of(patience.clock, patience.end),
-                                 .call = patience.call,
-                                 .holder = static_cast<uint32_t>(holder()),
-                                 .is_for_lock = true});
+    const bool was_woken = wait_for_lock({.key = const_cast<const void*>(lock),
+                                          .deadline_ns = deadline_of(patience.clock, patience.end),
+                                          .call = patience.call,
+                                          .holder = static_cast<uint32_t>(holder()),
+                                          .is_for_lock = true});
     if (!was_woken && is_taken()) return patience.error;
   }
   return 0;

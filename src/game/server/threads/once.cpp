@@ -34,13 +34,14 @@ constexpr pthread_once_t kRunning = 1, kDone = 2, kStateBits = 2;
 extern "C" {
 
 int __wrap___cxa_guard_acquire(Guard* guard) {
-  if (!is_threads(guard)) return __runtime___cxa_guard_acquire(guard);
-  while (guard->maker != 0) {
-    wait({.key = guard,
-          .call = "a static's initialiser",
-          .holder = guard->maker,
-          .is_for_lock = true});
+  if (!is_emulated(guard)) return __runtime___cxa_guard_acquire(guard);
+  while (guard->is_made == 0 && guard->maker != 0) {
+    wait_for_lock({.key = guard,
+                   .call = "a static's initialiser",
+                   .holder = guard->maker,
+                   .is_for_lock = true});
   }
+  if (is_in_job()) return __runtime___cxa_guard_acquire(guard);
   if (guard->is_made != 0) return 0;
   guard->maker = this_thread().number;
   return 1;
@@ -55,12 +56,12 @@ void __wrap___cxa_guard_abort(Guard* guard) {
 }
 
 int __wrap_pthread_once(pthread_once_t* once, void (*routine)()) {
-  if (!is_threads(once)) return __runtime_pthread_once(once, routine);
+  if (!is_emulated(once)) return __runtime_pthread_once(once, routine);
   while ((*once & kRunning) != 0) {
-    wait({.key = once,
-          .call = "pthread_once",
-          .holder = static_cast<uint32_t>(*once) >> kStateBits,
-          .is_for_lock = true});
+    wait_for_lock({.key = once,
+                   .call = "pthread_once",
+                   .holder = static_cast<uint32_t>(*once) >> kStateBits,
+                   .is_for_lock = true});
   }
   if (*once == kDone) return 0;
   *once = static_cast<pthread_once_t>(this_thread().number << kStateBits) | kRunning;

@@ -36,11 +36,6 @@ extern "C" void tickrec_enter_outside_job(const void* input, size_t input_bytes,
 namespace {
 
 // A job's call of exit() or its kin, which its owner makes as the job arrives.
-struct Exit {
-  void (*call)(int);
-  int code;
-};
-
 // A job as this process runs it. All that it points to is outside the world.
 struct Run {
   uint32_t owner;  // The number of the thread that waits, or 0.

@@ -30,6 +30,7 @@ void tickrec_switch_stack(uint64_t* from, uint64_t to);  // In switches.S.
 namespace tickrec::ingame {
 
 const char outside_events = 0;
+TICKREC_OUTSIDE RunningTeam* running_team = nullptr;
 
 namespace {
 
@@ -174,9 +175,31 @@ void begin_steps_time() {
     schedule.unix_offset_ns = offset_ns;
 }
 
+// A team's caller, or the thread whose lock it waits for, or the one that holds up that in turn.
+Thread& next_for_team() {
+  for (;;) {
+    Thread* thread = running_team->caller;
+    for (uint32_t count = 0; count < kMostThreads && !thread->is_ready(); ++count) {
+      Thread* const holder = thread->waits_for_lock ? thread_numbered(thread->waits_for) : nullptr;
+      if (holder != nullptr) thread = holder;
+    }
+    if (thread->is_ready()) return *thread;
+    if (pass_time()) continue;
+    fail_call(
+        "a job of a parallel loop waits in %s for thread %u, which keeps that lock beyond the step",
+        running_team->caller->waits_in, running_team->caller->waits_for);
+  }
+}
+
 // `tickrec debug` stops here.
 extern "C" [[gnu::noinline]] void tickrec_run_threads() {
   for (bool is_foreground_over = false; !schedule.is_stopped;) {
+    if (running_team != nullptr) {  // The step cannot end now, however late it is.
+      Thread& next = next_for_team();
+      may_run(next, false);
+      run(next);
+      continue;
+    }
     Thread* next = is_foreground_over ? nullptr : next_in_foreground();
     const bool must_pass_time = next == nullptr;
     while (next == nullptr && !is_foreground_over && pass_time()) next = next_in_foreground();
@@ -234,6 +257,7 @@ Thread* thread_numbered(uint32_t number) {
 }
 
 Thread& this_thread() {
+  if (running_team != nullptr && lane_number() > 1) return running_team->members[lane_number() - 1];
   if (tickrec_running_thread != nullptr) return *tickrec_running_thread;
   step_itself.number = INT32_MAX;
   return step_itself;
@@ -283,6 +307,7 @@ void start_main_thread(void (*run)()) {
 void run_threads() {
   progress = {};
   tickrec_running_thread = nullptr;
+  running_team = nullptr;
   begin_steps_time();
   begin_interruptions();
   take_stacks_from_world();
@@ -322,6 +347,13 @@ bool wait(const Wait& wait) {
   return thread.was_woken;
 }
 
+bool wait_for_lock(const Wait& lock) {
+  const bool is_member = is_in_job() && is_on_game_stack() && lane().outside_depth == 0;
+  if (running_team == nullptr || !is_member || lock.deadline_ns != kNever) return wait(lock);
+  running_team->wait_for_lock(lock);
+  return true;
+}
+
 bool park(const void* key, int64_t deadline_ns, const char* call, Waker waker) {
   test_cancel();
   const bool was_woken =
@@ -331,6 +363,7 @@ bool park(const void* key, int64_t deadline_ns, const char* call, Waker waker) {
 }
 
 int wake(const void* key, int most) {
+  take_turn();
   const auto waits = [=](const Thread& thread) {
     return thread.state == State::kWaiting && thread.key == key;
   };
@@ -384,7 +417,9 @@ bool is_other_ready_in_foreground() {
 }
 
 void yield_to_foreground() {
-  if (progress.has_woken_foreground && is_in_thread() && tickrec_running_thread->is_background())
+  if (!is_in_thread()) return;
+  const bool frees_team = running_team != nullptr && running_team->caller->is_ready();
+  if (frees_team || (progress.has_woken_foreground && tickrec_running_thread->is_background()))
     leave_thread(State::kReady);
 }
 
@@ -394,7 +429,16 @@ void interrupt_thread() {
 }
 
 void note_fruitless_poll() { note_restlessness(160, 320); }
-void note_look_at_clock() { note_restlessness(1, 40); }
+
+int64_t look_at_clock() {
+  if (running_team != nullptr && is_in_job()) return now_ns() + running_team->look_at_clock();
+  note_restlessness(1, 40);
+  return now_ns();
+}
+
+void leave_loop_to(Exit exit) {
+  if (running_team != nullptr && is_in_job()) running_team->exit(exit);
+}
 
 void stop_threads() {
   schedule.is_stopped = true;

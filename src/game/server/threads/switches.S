@@ -41,6 +41,13 @@
   ud2
   end tickrec_start_thread
 
+// And a new member of a team into this.
+  function tickrec_start_member
+  .cfi_undefined %rip
+  call tickrec_run_member
+  ud2
+  end tickrec_start_member
+
   .macro each_argument action
   .set offset, 0
   .irp argument, rdi, rsi, rdx, rcx, r8, r9, rax, r10, r11

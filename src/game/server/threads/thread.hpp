@@ -93,6 +93,8 @@ struct Wait {
 };
 // As park(), but a cancelled thread returns, as if woken.
 bool wait(const Wait& wait);
+// For one that `is_for_lock`. A member of a team can wait so too, unless there is a deadline.
+bool wait_for_lock(const Wait& wait);
 // Wakes those that have waited longest, and gives their count.
 int wake(const void* key, int most);
 void wake_thread(Thread& thread);
@@ -105,10 +107,21 @@ void nap();
 bool is_other_ready_in_foreground();
 // For a thread that has released a lock: one in the background gives way to those that it woke.
 void yield_to_foreground();
-// As note_fruitless_poll(), but it takes many more.
-void note_look_at_clock();
+// As note_fruitless_poll(), but it takes many more. Gives the time by now_ns() that it is to see.
+int64_t look_at_clock();
 // Unwinds this thread's stack if it has been cancelled.
 void test_cancel();
+
+// What the scheduler knows of a parallel loop that is under way: see loops/team.hpp.
+struct RunningTeam {
+  Thread* caller;
+  Thread* members;  // By their numbers. The caller stands for the first.
+  void (*wait_for_lock)(const Wait& wait);
+  void (*exit)(Exit exit);
+  int64_t (*look_at_clock)();  // Gives how far this member's clock is ahead of now_ns().
+  void (*note_spin)();
+};
+extern RunningTeam* running_team;  // Null if there is none, as always between steps.
 
 // Whether a lock or the like is the world's, and so must not be given to libc.
 inline bool is_emulated(const volatile void* object) {

@@ -39,8 +39,7 @@ extern "C" {
 int __wrap_clock_gettime(clockid_t clock, timespec* out) {
   const bool counts_work = clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID;
   if (!must_be_reproducible() || counts_work) return __runtime_clock_gettime(clock, out);
-  note_look_at_clock();
-  const int64_t ns = now_ns() + offset_of(clock);
+  const int64_t ns = look_at_clock() + offset_of(clock);
   *out = {ns / kSecondNs, ns % kSecondNs};
   return 0;
 }
