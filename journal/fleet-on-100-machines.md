@@ -107,3 +107,18 @@ In the first 10 s, uplinks took 25% of each core and 4% was idle.
 ## Heavy rooms and verdicts
 
 **The questions.** With striped split points and more pieces, where does a heavy press wait now (`limits.toml`)? And how long does a confirmed pass take on 100 workers, 15 minutes into a session (`patch-loop.toml`)?
+
+`limits.toml` at 9000da9f, one run. The hosts took 7% of these cores, against 2% in the run above, so the two differ by more than the code. It failed Tick and Recovers, and 20 rooms left a healthy recorder.
+
+| F8-to-rerun, s | The must | Median | Last | Last saved |
+|---|--:|--:|--:|--:|
+| Quiet: heavy; drifting; light | 5.0; 2.9; 2.9 | 5.3; 2.3; 1.4 | 18.4; 4.4; 3.0 | 1.1 |
+| Ten times the presses | 20 | 5.3 | 25.7 | 4.5 |
+| 150 presses in a second | 30, saved in 3 | 14.9 | 30.1 | 8.3 |
+| A new build in every room | Saved in 3 | 6.1 | 9.1 | 7.9 |
+| A third of the recorders down | Saved in 3 | 4.4 | 10.6 | 2.4 |
+
+Windows now had three pieces at the median. A heavy one's pieces took 6.0 s of processor time, for a G of 4.0.
+
+`patch-loop.toml` at d5e4239d, one run, with marks about 30,500 steps in: S was 66 s and G 1.95 s. A confirmed pass took 7.2 s at the median and 9.2 at worst, of 11, where the must is 6.7. A differing patch took 2.9 and 6.5 s, of 15. No verdict was wrong.
+It failed Tick, with a step priced at 1.94 ms. A first try gave nothing, since its machines were given back before it had ended.
