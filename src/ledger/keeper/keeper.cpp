@@ -19,6 +19,11 @@ constexpr os::Duration kDisputeLife = 2s;
 // A rebuild leaves out this many entries, so that the versions of lost ones are never used again.
 constexpr uint64_t kLostEntries = 100'000'000;
 
+os::Task<Submit::Reply> no_reply_after(os::Signal& event) {
+  co_await event.wait();
+  co_return Submit::Reply();
+}
+
 }  // namespace
 
 Keeper::Keeper(os::Host& host, const Options& options, unsigned copies,
@@ -83,7 +88,7 @@ os::Task<Submit::Reply> Keeper::answer(protocol::Caller caller, Submit request) 
   if (const os::Address leader = voter_.leader();
       request.pass_on() && !leader.empty() && leader != self_.address()) {
     request.clear_pass_on();
-    auto passed = co_await os::attempt(protocol::call(host_, leader, request, kLoyalty));
+    std::optional<Submit::Reply> passed = co_await pass_on(leader, request);
     if (passed) co_return std::move(*passed);
   }
   const protocol::ReadLedger read = request.read();
@@ -95,6 +100,17 @@ os::Task<Submit::Reply> Keeper::answer(protocol::Caller caller, Submit request) 
   if (!reply.has_read() && stale_will_do && reply.known().leader().empty() && replica_.is_usable())
     *reply.mutable_read() = replica_.read(read);
   co_return reply;
+}
+
+// If the leader is gone, it ends with the election, so that the caller hears of the next at once.
+os::Task<std::optional<Submit::Reply>> Keeper::pass_on(os::Address leader, Submit request) {
+  os::Group<bool, Submit::Reply> events(host_.loop);
+  events.add(true,
+             protocol::call(host_, std::move(leader), request, kLeaderOverdue + 2 * kTurnToStand));
+  events.add(false, no_reply_after(voter_.new_leader()));
+  auto first = co_await events.next();
+  if (!first || !first->key || !first->outcome) co_return std::nullopt;
+  co_return std::move(*first->outcome);
 }
 
 os::Task<Pull::Reply> Keeper::answer(Pull request) {

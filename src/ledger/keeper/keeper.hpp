@@ -41,6 +41,7 @@ class Keeper {
 
  private:
   os::Task<> start_lineage(Lineage lineage, uint64_t first_entry, int64_t unix_ms);
+  os::Task<std::optional<Submit::Reply>> pass_on(os::Address leader, Submit request);
   os::Task<> keep_house();
   bool is_disputed() const;
   bool has_spare_rows() const;

@@ -1,6 +1,7 @@
 #include "ledger/keeper/leader.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/log.hpp"
 #include "ledger/judge.hpp"
@@ -105,7 +106,11 @@ os::Task<> Leader::keep_standing() {
 
 os::Time Leader::time_to_stand() const {
   if (voter_.last_followed(self_)) return next_attempt_;
-  const int turn = std::max(0, seat_of(replica_.head().keepers(), self_));
+  const Keepers& keepers = replica_.head().keepers();
+  // The silent leader gets no turn.
+  const auto turn = std::ranges::count_if(
+      keepers.seats() | std::views::take(std::max(0, seat_of(keepers, self_))),
+      [this](const RecorderInfo& seat) { return !voter_.last_followed(seat); });
   return std::max(next_attempt_, voter_.leader_heard() + kLeaderOverdue + turn * kTurnToStand);
 }
 

@@ -91,6 +91,7 @@ os::Time Voter::end_of_leases(uint64_t but_for_lessor) const {
 void Voter::follow(const Canvass& request) {
   const bool leads = request.kind() == Canvass::HEARTBEAT || request.kind() == Canvass::ACCEPT;
   if (!leads || request.ballot() < storage_.promise()) return;
+  if (!last_followed(request.sender())) new_leader_.notify();
   leader_ = request.sender();
   leader_heard_ = loop_.now();
 }

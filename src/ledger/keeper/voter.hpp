@@ -29,6 +29,8 @@ class Voter {
     return leader_.id() == keeper.id();
   }
   Whereabouts whereabouts() const;
+  // Notified when it follows another leader than before.
+  os::Signal& new_leader() { return new_leader_; }
 
  private:
   os::Task<> draw_level(const Canvass& request);
@@ -44,6 +46,7 @@ class Voter {
   Client& client_;
   protocol::RecorderInfo leader_;
   os::Time leader_heard_ = os::Time::min();
+  os::Signal new_leader_{loop_};
   // When the leases that it has agreed to end, by their lessors. Under 0 are those from before it
   // started, which its disk need not know of.
   std::map<uint64_t, os::Time> leases_end_{{0, loop_.now() + kLeaseWait}};

@@ -90,6 +90,7 @@ void Census::print(const std::map<Role, Group>& groups, std::FILE* out) {
                  call, rates.packets, rates.calls_taken, rates.calls_made, rates.first_contacts);
     }
   }
+  std::fflush(out);
 }
 
 }  // namespace tickrec::simulation::fleet

@@ -82,13 +82,13 @@ os::Task<> Traffic::save_old_mark(os::Duration delay) {
   saved_[MarkId(hold.mark().id())] = {universe_.now(), {holders.begin(), holders.end()}};
 }
 
-void Traffic::run(os::Duration time, unsigned presses, Seen& seen) {
+void Traffic::run(os::Duration time, unsigned presses, Seen& seen, os::Duration search_period) {
   std::vector<os::Timer> events;
   for (; presses > 0; --presses) {
     events.push_back(
         universe_.scheduler.after(universe_.random().up_to(time), [&] { press(seen); }));
   }
-  for (os::Duration moment = 500ms; moment < time; moment += 1s) {
+  for (os::Duration moment = search_period / 2; moment < time; moment += search_period) {
     events.push_back(universe_.scheduler.after(
         moment, [&] { start_command([&](Command& command) { return search(command, seen); }); }));
   }
@@ -138,12 +138,13 @@ os::Task<> Traffic::rerun(Command& command, MarkId mark, Press press) {
 os::Task<> Traffic::search(Command& command, Seen& seen) {
   const os::Time start = universe_.now();
   const size_t request = seen.searches.begin();
+  protocol::AsOf as_of;
   if (request % 2 == 0) {
-    co_await command.gateways.call(protocol::SearchMarks());
+    as_of = (co_await command.gateways.call(protocol::SearchMarks())).as_of();
   } else {
-    co_await command.gateways.call(protocol::GetStatus());
+    as_of = (co_await command.gateways.call(protocol::GetStatus())).as_of();
   }
-  seen.searches.end(request, universe_.now() - start);
+  if (as_of.confirmed()) seen.searches.end(request, universe_.now() - start);
 }
 
 void Traffic::note_request(const sim::Wires::Request& request) {

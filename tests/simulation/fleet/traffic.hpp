@@ -31,7 +31,7 @@ struct Seen {
   Times acknowledgements;
   Times look_ups;  // Until the mark is found, and is confirmed not to be released.
   Times reruns;    // From the press.
-  Times searches;  // And `status`.
+  Times searches;  // And `status`. One that is not confirmed has failed.
 };
 
 // A fleet's rooms, testers and engineers. Every saved mark is re-run at once, by a new command.
@@ -44,9 +44,10 @@ class Traffic {
   void open_rooms(unsigned count);
   // Puts each on three recorders, as if it had been saved long ago.
   void add_backlog(unsigned marks, os::Duration time);
-  // Runs the fleet for `time`, with so many presses at random moments, and a search every second.
+  // Runs the fleet for `time`, with so many presses at random moments, and searches evenly between.
   // `seen` must outlive the traffic.
-  void run(os::Duration time, unsigned presses, Seen& seen);
+  void run(os::Duration time, unsigned presses, Seen& seen,
+           os::Duration search_period = std::chrono::seconds(1));
 
   struct Saved {
     os::Time time;

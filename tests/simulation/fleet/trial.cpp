@@ -46,9 +46,9 @@ class Trial {
       : plan_(plan), out_(out), universe_(seed) {}
 
   Verdict run() {
-    static constexpr std::array kPhases{&Trial::start,  &Trial::rest,   &Trial::verify_backlog,
-                                        &Trial::burst,  &Trial::strike, &Trial::restart_all,
-                                        &Trial::rebuild};
+    static constexpr std::array kPhases{&Trial::start,       &Trial::rest,   &Trial::verify_backlog,
+                                        &Trial::burst,       &Trial::strike, &Trial::topple_leaders,
+                                        &Trial::restart_all, &Trial::rebuild};
     start();
     for (auto phase = static_cast<size_t>(std::max(plan_.first_phase, Phase::kRest));
          phase <= static_cast<size_t>(plan_.last_phase); ++phase)
@@ -74,9 +74,13 @@ class Trial {
     universe_.run_for(1s);
     press_for(10s, "first");
     universe_.run_for(all_started + kStartTime - universe_.now());
-    universe_.run_until([this] { return joined_s_ < INFINITY; }, kLongestJoining);
-    tasks_.cancel();
     print("start", census);
+    while (joined_s_ == INFINITY && universe_.now() < all_started + kLongestJoining) {
+      const Census later(fleet_);
+      universe_.run_for(10s);
+      print("joining", later);
+    }
+    tasks_.cancel();
     at_most("seconds until the ledger takes changes", founded_s_, kFoundingSeconds);
     at_most("seconds until all have joined it", joined_s_, kJoiningSeconds);
   }
@@ -127,6 +131,23 @@ class Trial {
     for (Machine* machine : cut_off) fleet_.reconnect(*machine);
     press_for(10s, "partition");
     print("faults", census);
+  }
+
+  void topple_leaders() {
+    constexpr int kLeaders = 6;
+    const Census census(fleet_);
+    ledger::Client client(auditor_.host(), [this] { return fleet_.settings().recorders; });
+    for (int fallen = 0; fallen < kLeaders; ++fallen) {
+      auditor_.run(client.read({}));
+      Machine& leader = fleet_.machine_at(client.leader());
+      const bool crashes = fallen % 2 == 0;
+      crashes ? fleet_.crash(leader) : fleet_.cut_off(leader);
+      traffic_.run(3s, 3 * kPressesPerSecond, seen_[crashes ? "crashed leader" : "cut-off leader"],
+                   50ms);
+      crashes ? fleet_.restart(leader) : fleet_.reconnect(leader);
+      press_for(3s + universe_.random().up_to(1s), "between leaders");
+    }
+    print("leaders", census);
   }
 
   void restart_all() {
@@ -318,9 +339,9 @@ class Trial {
 }  // namespace
 
 std::map<std::string, Phase> phases_by_name() {
-  return {{"start", Phase::kStart},    {"rest", Phase::kRest},     {"backlog", Phase::kBacklog},
-          {"burst", Phase::kBurst},    {"faults", Phase::kFaults}, {"outage", Phase::kOutage},
-          {"rebuild", Phase::kRebuild}};
+  return {{"start", Phase::kStart},   {"rest", Phase::kRest},      {"backlog", Phase::kBacklog},
+          {"burst", Phase::kBurst},   {"faults", Phase::kFaults},  {"leaders", Phase::kLeaders},
+          {"outage", Phase::kOutage}, {"rebuild", Phase::kRebuild}};
 }
 
 Verdict run_trial(uint64_t seed, const Plan& plan, std::FILE* out) {

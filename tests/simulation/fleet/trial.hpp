@@ -13,6 +13,7 @@ enum class Phase : uint8_t {
   kBacklog,  // Old marks are verified, beside ten presses a second.
   kBurst,    // 500 presses in a second, as one machine in fifty crashes for 30 s.
   kFaults,   // Two holders of a new mark are destroyed, and one machine in twenty is cut off.
+  kLeaders,  // The ledger's leader crashes, or is cut off, again and again.
   kOutage,   // Every server crashes, and all come back together.
   kRebuild,  // Most keepers are destroyed, and an operator rebuilds the ledger.
 };

@@ -34,6 +34,13 @@ TEST(AThousandMachines, LoseTwoAsFiftyAreCutOff) {
   EXPECT_GT(expect_budgets_kept(3, "faults", "faults")["a copy was destroyed"], 0U);
 }
 
+TEST(AHundredMachines, AnswerSearchesWhileTheLeaderChanges) {
+  log::set_level(log::Level::kOff);
+  const Plan plan{
+      .machines = 100, .rooms = 20, .first_phase = Phase::kLeaders, .last_phase = Phase::kLeaders};
+  EXPECT_THAT(run_trial(5, plan, stdout).violations, testing::IsEmpty());
+}
+
 TEST(AThousandMachines, RecoverFromAnOutageAndARebuild) {
   EXPECT_EQ(expect_budgets_kept(4, "outage", "rebuild")["the ledger was rebuilt"], 1U);
 }
