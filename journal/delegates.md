@@ -59,6 +59,9 @@ With a third of 100 recorders down for 25 s, 0.3.0 gave them up at 20 s and copi
 A grace of 40 s for all would leave 20 s to copy a destroyed recorder's marks, and three copies are promised within a minute. So the grace is longer only where the silence is too wide to be a destruction, and for unmarked history, which is most of the bytes.
 Last copies are still made in an outage, within an allowance. In the test with 48 recorders and 960 marks, a third down for 30 s leaves 320 with one copy. Counting a small hold as 0.5 MB allowed 495 orders, and 2 MB allows under 192.
 
+Two machines that are destroyed in an outage lost 20 s of their minute to it. A gateway calls every recorder that it misses anyway, and a machine whose process is down refuses at once. So where only two give no sign at all, they are repaired after the usual grace.
+Two among 50 that are cut off cannot be told from the rest. At 1,000 machines their repair starts after 41.5 s, and a shorter grace would not cover half a minute and one report.
+
 Reading the code showed a second storm. While any mark was short, each recorder watched the next, and one that saw silence raised an alarm through all. Every recorder then counted its holds every 10 s.
 In a large fleet some mark is nearly always short. A gateway that has run for a minute and can give orders now keeps that to itself.
 

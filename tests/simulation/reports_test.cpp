@@ -315,5 +315,21 @@ TEST_F(Reports, MarksHaveThreeCopiesWithinAMinuteOfADestructionEvenInAnOutage) {
   }
 }
 
+TEST_F(Reports, TwoMachinesThatAreDestroyedAsManyProcessesCrashAreNotWaitedFor) {
+  constexpr size_t kMarks = 5 * kMachines;
+  std::set<Bytes> of_destroyed;
+  for (size_t first = 0; first < kMarks; ++first) {
+    const MarkId mark = save(first);
+    if (first % kMachines >= 2 && first % kMachines <= 5) of_destroyed.insert(mark.bytes());
+  }
+  universe.run_for(10s);
+  for (const size_t number : {4, 5, 10, 14, 20, 24, 30, 34, 40}) running.erase(machine(number));
+  for (const size_t number : {4, 5}) universe.wires.isolate(machine(number));
+  universe.run_for(30s);
+  EXPECT_EQ(copied, of_destroyed);
+  for (const Bytes& mark : of_destroyed)
+    EXPECT_EQ(index().marks().find(MarkId(mark))->state, MarkSummary::HELD);
+}
+
 }  // namespace
 }  // namespace tickrec::simulation

@@ -25,6 +25,14 @@ struct Stream {
   size_t map;  // The hash of its name.
 };
 
+// What came of calling a recorder that was missed.
+enum class Echo : uint8_t {
+  kUnasked,  // Since its last report.
+  kAnswer,
+  kRefusal,  // So its machine is still there.
+  kNone,
+};
+
 // What a gateway knows of one recorder.
 struct Recorder : protocol::RecorderCondition {
   bool long_gone = false;       // For kLongSilence.
@@ -32,10 +40,9 @@ struct Recorder : protocol::RecorderCondition {
   bool follows_ledger = false;  // If not, it has yet to report, or to be upgraded.
   bool fenced = false;          // It is a copy of another's folder (rule 30), and is not up.
   bool is_delegated = false;    // Since it started, some report has come through a delegate.
-  bool was_asked = false;       // Directly, since its last report.
-  bool has_answered = false;    // When it was.
   bool is_in_outage = false;    // It is silent, and so were too many others to have been destroyed.
   bool orders_proofs = false;   // If not, it is older.
+  Echo echo = Echo::kUnasked;
   os::Time drain_heard_of;
   uint64_t drain_version = 0;  // The ledger has had it draining ever since.
   os::Time last_up;

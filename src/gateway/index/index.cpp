@@ -55,7 +55,7 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
   recorder.last_heard = loop_.now();
   recorder.is_delegated =
       way == Way::kThroughDelegate || (recorder.is_delegated && inventory.boot() == recorder.boot);
-  recorder.was_asked = false;
+  recorder.echo = Echo::kUnasked;
   unasked_.erase(recorder.id);
   if (recorder.fenced != inventory.fenced())
     fleet_.update(recorder, [&] { recorder.fenced = inventory.fenced(); });
@@ -101,11 +101,8 @@ bool Index::has_unasked_silence() const {
                              [this](const RecorderId& id) { return !fleet_.find(id)->up(); });
 }
 
-void Index::note_asked(const RecorderId& id, bool has_answered) {
-  if (unasked_.erase(id) == 0) return;
-  Recorder& recorder = *fleet_.find(id);
-  recorder.was_asked = true;
-  recorder.has_answered = has_answered;
+void Index::note_asked(const RecorderId& id, Echo echo) {
+  if (unasked_.erase(id) > 0) fleet_.find(id)->echo = echo;
 }
 
 void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
@@ -310,9 +307,10 @@ void Index::check_presence(bool behind) {
     const os::Duration overdue = now - recorder.last_heard - kSilence - recorder.slowed_by;
     if (overdue >= 0s) recorder.failing = false;
     const bool is_doubted = recorder.is_delegated && overdue >= 0s;
-    if (is_doubted && !recorder.was_asked) unasked_.insert(id);
+    if (is_doubted && recorder.echo == Echo::kUnasked) unasked_.insert(id);
     const bool may_yet_report =
-        is_doubted && (!recorder.was_asked || recorder.has_answered) && overdue < kLongestDoubt;
+        is_doubted && (recorder.echo == Echo::kUnasked || recorder.echo == Echo::kAnswer) &&
+        overdue < kLongestDoubt;
     const bool listing =
         now - recorder.last_heard < kSilence && silence < kLongestListing && !recorder.failing;
     const os::Duration grace = recorder.is_in_outage ? kGraceInOutage + recorder.slowed_by : kGrace;
@@ -333,10 +331,11 @@ void Index::check_presence(bool behind) {
 }
 
 // Rule 8 is for the loss of all but one of `copies` machines, and in a large fleet a few more are
-// always restarting.
+// always restarting. If all but so few still have their machines, those few may well be destroyed.
 void Index::look_for_outage() {
   std::vector<Recorder*> silent;
   std::set<std::string_view> machines;
+  std::set<std::string_view> dark_machines;
   for (auto& [id, recorder] : fleet_.all()) {
     if (recorder.presence != Presence::kSilent) recorder.is_in_outage = false;
     if (recorder.presence != Presence::kSilent || recorder.reports == 0 || recorder.failing ||
@@ -344,10 +343,12 @@ void Index::look_for_outage() {
       continue;
     silent.push_back(&recorder);
     machines.insert(recorder.info.machine());
+    if (recorder.echo != Echo::kRefusal) dark_machines.insert(recorder.info.machine());
   }
   if (machines.size() >=
       std::max<size_t>({copies_, kFewestInOutage, fleet_.size() / kPartInOutage})) {
-    for (Recorder* recorder : silent) recorder->is_in_outage = true;
+    for (Recorder* recorder : silent)
+      recorder->is_in_outage = recorder->echo != Echo::kNone || dark_machines.size() >= copies_;
   }
   is_in_outage_ = std::ranges::any_of(silent, &Recorder::is_in_outage);
 }

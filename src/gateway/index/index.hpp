@@ -39,7 +39,7 @@ class Index {
   const std::set<RecorderId>& unasked() const { return unasked_; }
   // Some of those count as silent by now.
   bool has_unasked_silence() const;
-  void note_asked(const RecorderId& id, bool has_answered);
+  void note_asked(const RecorderId& id, Echo echo);
   // A recorder that is known to exist, and counts as silent until it reports.
   void expect(const protocol::RecorderInfo& recorder);
   void revoke(const std::string& token_id);

@@ -75,9 +75,12 @@ os::Task<> RollCall::introduce(os::Address address) {
 os::Task<> RollCall::ask(RecorderId id, os::Address address) {
   protocol::ReportDirectly request;
   request.set_gateway_boot(self_.boot);
+  const os::Time deadline = host_.loop.now() + kFreshReportTime;
   auto reply = co_await os::attempt(protocol::call(host_, address, request, kFreshReportTime));
   being_asked_.erase(id);
-  index_.note_asked(id, reply && reply->recorder().id() == id.view());
+  Echo echo = host_.loop.now() < deadline ? Echo::kRefusal : Echo::kNone;
+  if (reply) echo = reply->recorder().id() == id.view() ? Echo::kAnswer : Echo::kNone;
+  index_.note_asked(id, echo);
 }
 
 }  // namespace tickrec::gateway
