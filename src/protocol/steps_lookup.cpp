@@ -20,6 +20,7 @@ constexpr os::Duration kStragglerTime = 15ms;
 constexpr os::Duration kStragglerTimeForEveryPiece = 1s;
 // A room sends its log every second, so steps this far past the newest may already have run.
 constexpr uint64_t kSecondsInFlight = 5;
+constexpr uint64_t kSecondsToReport = 15;
 constexpr os::Duration kLongestFlight = 2500ms;
 constexpr os::Duration kFlightPoll = 100ms;
 // A gateway that is only busy must not cause a survey (rule 39).
@@ -57,6 +58,12 @@ class Listing {
   bool may_be_in_flight() const {
     return streaming_ && steps_.last > newest_ &&
            steps_.last - newest_ <= kSecondsInFlight * reply.session().steps_per_second();
+  }
+
+  // So whoever took the steps has told the gateways.
+  bool are_long_past() const {
+    return steps_.last < newest_ &&
+           newest_ - steps_.last > kSecondsToReport * reply.session().steps_per_second();
   }
 
   // A room's first report comes after ten seconds, and its last is evicted with its log.
@@ -166,7 +173,18 @@ os::Task<LocateSteps::Reply> look_up_steps(Seeds& seeds, Findings found, LocateS
   if (listing.is_whole() || (listing.has_all_that_ran() && !listing.may_be_in_flight()))
     co_return std::move(listing.reply);
 
-  const int asked = found.matches(0).holders_size();
+  int asked = found.matches(0).holders_size();
+  // Rule 39: if a holder is slow the answer says so, and a survey would only add to the load.
+  if (!request.every_piece() && (listing.are_long_past() || listing.reply.silent_holders() > 0)) {
+    unheard = co_await add_reported(gateways, found);
+    if (std::exchange(asked, found.matches(0).holders_size()) < found.matches(0).holders_size())
+      listing = co_await ask_recorders(host, found.matches(0), request, lane);
+    if (unheard && listing.reply.has_session() &&
+        (listing.are_long_past() || listing.reply.silent_holders() > 0)) {
+      listing.reply.set_silent_holders(std::max(listing.reply.silent_holders(), *unheard));
+      co_return std::move(listing.reply);
+    }
+  }
   auto surveyed =
       co_await os::attempt(seeds.survey(subject_of(id.hex(), Subject::SESSION), kSurveyInDoubt));
   if (surveyed) merge(found, *surveyed);

@@ -103,6 +103,50 @@ TEST_P(EveryPiece, IsFoundThoughTheRegistrarsLackItsOnlyHolder) {
   EXPECT_EQ(surveys(), has_gateway ? 0U : 3U);
 }
 
+TEST_F(LookUps, OldStepsThatAreLackingAreSoughtThroughAGatewayAndNobodyIsSurveyed) {
+  start({.recorder_machines = 48});
+  format::SessionInfo session = gateway::testing::fake_session(random());
+  session.set_id(protocol::new_session_id("desk", random()).bytes());
+  session.set_steps_per_second(30);
+  const auto store_log = [&](size_t holder, uint64_t first) {
+    protocol::Store store;
+    *store.mutable_session() = session;
+    store.add_objects(random().bytes(100));
+    *store.add_pieces() = format::pack(format::Piece::LOG, {Step(first), Step(first + 29)},
+                                       {format::Object(store.objects(0))})
+                              .piece;
+    ask(addresses[holder], store);
+  };
+  for (size_t holder = 0; holder < 3; ++holder) store_log(holder, 3000);
+  store_log(3, 0);
+  universe.run_for(5s);
+  universe.wires.meddle = [&](const sim::Wires::Request& call, Bytes& frame) {
+    if (call.to == studio->gateway_addresses[0] ||
+        !protocol::request_in<protocol::Find>(call.payload))
+      return;
+    protocol::Find::Reply partial;
+    protocol::Match& match = *partial.mutable_findings()->add_matches();
+    match.set_id(session.id());
+    match.mutable_holders()->Add(addresses.begin(), addresses.begin() + 3);
+    frame = protocol::detail::encode_reply(partial);
+  };
+  protocol::Gateways gateways(desk.host(), studio->gateway_addresses);
+  protocol::Directory directory(desk.host(), gateways, settings);
+  protocol::LocateSteps request;
+  request.set_session(to_hex(session.id()));
+  request.mutable_steps()->set_last(100);
+  const auto located = desk.run(directory.locate(request));
+  EXPECT_THAT(located.holders(),
+              testing::Contains(testing::Property(&protocol::RecorderInfo::address, addresses[3])));
+  EXPECT_EQ(located.silent_holders(), 0U);
+  EXPECT_EQ(surveys(), 0U);
+
+  studio->node_at(addresses[3]).process.reset();
+  universe.run_for(10s);
+  EXPECT_GT(desk.run(directory.locate(request)).silent_holders(), 0U);
+  EXPECT_EQ(surveys(), 0U);
+}
+
 TEST_F(LookUps, SlowHoldersAreWaitedForAndNobodyIsSurveyed) {
   start({.recorder_machines = 40});
   const Saved mark = save(0);
