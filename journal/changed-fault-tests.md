@@ -103,7 +103,7 @@ Model testers who had not made these changes read them. Those that are not liste
 | `UnprovedTest`, and the test of workers' gossip | **Smaller:** 300 marks for 3,000, and 48 real recorders for 1,000 scripted workers | The parts that they tested were replaced |
 | `test_upgrade.py` | It starts from 0.3.0. **Nothing now opens a mark that 0.2.0 rebased or a value that it recovered** | Only the last release is built |
 | `test_directory.py` | It lets a lease end before it expects an unconfirmed answer | Until then "confirmed" is true |
-| `AThousandRecordersFindEachNewMarkInAFewHopsOverAFewConnections` | A recorder may call 31 addresses, where it was 33. **The leader may canvass eight keepers besides** | Recorders with the most links call 30, so the old bound held only if one with few came to lead |
+| `AThousandRecordersFindEachNewMarkInAFewHopsOverAFewConnections` | A recorder may call 31 addresses, where it was 33. **Looser for the leader alone,** which canvasses eight keepers besides | Recorders with the most links call 30, so the old bound held only if one with few came to lead |
 | `Simulation.RoomsThatSendRecipesKeepEveryRule` | It goes on after eight seeds, up to 40, until each rare case is reached. Every seed must keep every rule | A recipe is repaired in 6 of 24 seeds, so one history in ten had none in the first eight |
 | Two tests of `diverged_marks` | Their assertions are those of 0.3.0. They first have the build sampled in another room, and release that room's two marks | They passed only if a worker's sample, which adds a mark, came too late. A version that allowed any number of such marks was looser, and is gone |
 | `test_idle_connections_give_way_to_a_new_one` | It demands a clean close, as in 0.3.0. It first waits until the gateway has read that connection | A socket that is closed with unread bytes is reset. A version that took any reset was looser, and is gone |

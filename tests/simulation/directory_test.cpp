@@ -19,13 +19,13 @@ TEST_F(WithoutGateways, AThousandRecordersFindEachNewMarkInAFewHopsOverAFewConne
   EXPECT_EQ(surveys(), 0U);
   EXPECT_LE(calls["tickrec.protocol.AskRegistrar"], 3 * 4 * kMarks);
   EXPECT_LE(most_peers(), 31U);
-  EXPECT_LE(canvassed.size(), 8U);
+  EXPECT_THAT(canvassed, testing::ElementsAre(testing::Pair(testing::_, testing::SizeIs(8))));
 
   calls.clear();
   EXPECT_THAT(refusal(MarkId().hex()), HasSubstr("there is no mark"));
   EXPECT_EQ(calls["tickrec.protocol.SurveyArc"], 999U);
   EXPECT_LE(most_peers(), 31U);
-  EXPECT_LE(canvassed.size(), 8U);
+  EXPECT_THAT(canvassed, testing::ElementsAre(testing::Pair(testing::_, testing::SizeIs(8))));
 }
 
 TEST_F(WithoutGateways, WithATenthCutOffEveryMarkInReachIsFoundAndNoneIsSaidNotToExist) {

@@ -33,7 +33,7 @@ class WithoutGateways : public testing::Test {
     universe.run_for(20s);
     universe.wires.on_reply = [this](const sim::Wires::Request& call, const Bytes&) {
       const std::string name(protocol::detail::open_request(call.payload).name);
-      (name == "tickrec.ledger.Canvass" ? canvassed : peers[call.from]).insert(call.to);
+      (name == "tickrec.ledger.Canvass" ? canvassed : peers)[call.from].insert(call.to);
       ++calls[name];
     };
   }
@@ -102,7 +102,7 @@ class WithoutGateways : public testing::Test {
   protocol::Settings settings;
   sim::Process desk{universe, "desk", protocol::Role::kOperator};
   std::map<std::string, std::set<os::Address>> peers;  // But for those that it canvasses.
-  std::set<os::Address> canvassed;
+  std::map<std::string, std::set<os::Address>> canvassed;
   std::map<std::string, uint64_t> calls;
   os::Duration slowest{};
 };
