@@ -43,6 +43,10 @@ constexpr os::Duration kFirstCheckTime = 3s;
 // For a new recorder with many seeds to learn whether it has a delegate. If a large fleet that
 // starts all at once reported directly, the first contacts alone would fill the gateways.
 constexpr os::Duration kTimeToSizeUp = 5s;
+constexpr os::Duration kTimeForSeeds = 30s;
+// For each recorder of the fleet. While the ring takes shape, one in eight is somebody's delegate.
+constexpr os::Duration kTimeToFormRing = 2ms;
+constexpr os::Duration kTimeToGrow = 3s;  // For a fleet that has just seemed smaller.
 // Reads share a few threads with syncs, and must leave some free for a mark's.
 constexpr size_t kFetchesAtOnce = 4;
 constexpr size_t kFetchesWaiting = 1024;
@@ -215,11 +219,31 @@ class Recorder::Service {
 
     const bool may_be_in_large_fleet =
         directory_->roster().size() == 1 && options_.seeds.size() > options_.small_fleet;
-    const os::Time size_known = host_.loop.now() + (may_be_in_large_fleet ? kTimeToSizeUp : 0s);
     co_await scrubber_->first_check(host_.loop.now() + kFirstCheckTime);
-    while (directory_->delegates().stretches() == 0 && host_.loop.now() < size_known)
-      co_await directory_->delegates().changed().wait_until(size_known);
+    if (may_be_in_large_fleet) co_await size_up_fleet();
     reporters_->start(directory_->delegates(), info_.address(), options_.gateways);
+  }
+
+  // Rule 37: seeds that are slow to answer have thousands of callers, which must not all go to the
+  // gateways instead.
+  os::Task<> size_up_fleet() {
+    Delegates& delegates = directory_->delegates();
+    const os::Time began = host_.loop.now();
+    const os::Time latest = began + kTimeToSizeUp + host_.random.up_to(kTimeForSeeds);
+    while (directory_->roster().size() == 1 && host_.loop.now() < latest)
+      co_await os::sleep(host_.loop, kTimeToSizeUp / 8);
+    const os::Time known = std::min(host_.loop.now() + kTimeToSizeUp, latest);
+    while (delegates.stretches() == 0 && host_.loop.now() < known)
+      co_await delegates.changed().wait_until(known);
+    size_t size = 0;
+    for (os::Time formed = os::kNever; delegates.stretches() > 0 && host_.loop.now() < formed;) {
+      if (const size_t seen = directory_->estimated_fleet_size(); 4 * seen > 5 * size) {
+        size = seen;
+        formed = std::max<os::Time>(began + kTimeToFormRing * size, host_.loop.now() + kTimeToGrow);
+      }
+      co_await os::sleep(host_.loop, kTimeToSizeUp / 8);
+    }
+    if (delegates.stretches() > 0) co_await delegates.choose();
   }
 
   os::Task<> open() {

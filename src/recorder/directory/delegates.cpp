@@ -69,6 +69,7 @@ os::Task<> Delegates::keep_choosing() {
 }
 
 os::Task<> Delegates::choose() {
+  TICKREC_ASSERT(stretches() > 0);
   FindDelegates request;
   request.mutable_route()->set_key(roster_.own_key() | UINT64_MAX / stretches());
   request.mutable_route()->set_time_ms(kFindTime.count());

@@ -23,6 +23,8 @@ class Delegates {
   bool is_awaited() const { return stretches() > 0 && candidates_.empty(); }
   // After it was silent, or did not know a call. The next takes its place at once.
   void failed(const os::Address& delegate);
+  // Asks the ring now. It does so anyway, ever more seldom.
+  os::Task<> choose();
   os::Signal& changed() { return changed_; }
   // About how many the fleet has. 0 if it is small.
   size_t stretches() const;
@@ -31,7 +33,6 @@ class Delegates {
 
  private:
   os::Task<> keep_choosing();
-  os::Task<> choose();
   os::Task<protocol::FindDelegates::Reply> name_candidates(protocol::FindDelegates request);
 
   os::Host& host_;

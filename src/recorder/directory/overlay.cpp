@@ -47,7 +47,7 @@ Overlay::Overlay(os::Host& host, Roster& roster, std::vector<os::Address> seeds,
     first = std::next(unmet_seeds_.begin(), host.random.below(unmet_seeds_.size()));
   }
   std::ranges::rotate(unmet_seeds_, first);
-  if (!unmet_seeds_.empty()) contact_ = unmet_seeds_.front();
+  if (!unmet_seeds_.empty() && (is_seed_ || !is_list_long())) contact_ = unmet_seeds_.front();
   tasks_.spawn(keep_in_touch());
   tasks_.spawn(keep_calling_seeds());
 }
@@ -150,6 +150,9 @@ os::Task<> Overlay::keep_in_touch() {
 os::Task<> Overlay::keep_calling_seeds() {
   protocol::Backoff slow_seeds(2 * first_seed_pause_,
                                std::max(kLongestSeedPause, kMostFirstPauses * first_seed_pause_));
+  // Each seed of 10,000 machines needs two seconds for its callers' handshakes.
+  if (is_list_long() && !is_seed_ && links().empty())
+    co_await os::sleep(host_.loop, host_.random.up_to(2 * first_seed_pause_));
   for (os::Time called = os::Time::min();;) {
     // One that is on the roster is in this part of the cluster.
     std::erase_if(unmet_seeds_, [&](const os::Address& seed) {
@@ -167,10 +170,12 @@ os::Task<> Overlay::keep_calling_seeds() {
     co_await os::sleep(host_.loop, first_seed_pause_);
     // A refusal costs a seed's machine little. Silence may mean that it has too many callers.
     const bool is_slow = seeds_being_called_ > 0;
-    if (is_slow && first_seed_pause_ > kFirstSeedPause) contact_.clear();
+    if (is_slow && is_list_long()) contact_.clear();
     if (is_slow) co_await os::sleep_until(host_.loop, called + slow_seeds.next(host_.random));
   }
 }
+
+bool Overlay::is_list_long() const { return first_seed_pause_ > kFirstSeedPause; }
 
 os::Duration Overlay::time_between_seeds() const {
   const bool is_heard =
@@ -198,6 +203,10 @@ bool Overlay::meet_someone() {
     tasks_.spawn(gossip(leader));
     return true;
   }
+  // Until it has found its place, the other links are a seed's, and so those of all its callers.
+  const auto nearest =
+      std::ranges::find_if(links_, [](const auto& any) { return !any.second.silent; });
+  if (!placed_ && !is_small() && link != nearest) return link != links_.end();
   if (link != links_.end()) call(link->second);
   return link != links_.end();
 }

@@ -40,7 +40,7 @@ class Overlay {
   bool is_silent(const os::Address& address);
   // Its settings name it, or another's do, perhaps by another name.
   bool is_seed() const { return is_seed_; }
-  // The seed that it has last called, or will call first. Empty if it has none.
+  // The seed that it has last called, or will call first. Empty if it has none, or is sparing them.
   const os::Address& contact() const { return contact_; }
   // After a call has failed. That may be the fault of a later hop, so the link is tested first.
   void doubt(const os::Address& address);
@@ -71,6 +71,7 @@ class Overlay {
   void call_next(Key& cursor, bool silent);
   bool meet_someone();
   os::Task<> keep_calling_seeds();
+  bool is_list_long() const;
   os::Duration time_between_seeds() const;
   os::Task<> call_seed(os::Address seed);
   os::Task<> gossip(os::Address to, bool to_seed = false);

@@ -27,6 +27,7 @@ constexpr os::Duration kCalmSearchPeriod = 30s;
 constexpr os::Duration kFirstSearchPause = 20ms;
 // If all the recorders of a fleet keep asking the keepers, one call comes in this time (rule 37).
 constexpr os::Duration kFleetsCallPeriod = 30ms;
+constexpr os::Duration kFleetsJoiningPeriod = 2ms;  // Likewise, as they first come.
 constexpr size_t kFewRecorders = 16;
 constexpr size_t kRecordersForAKeeper = 120;
 constexpr int kMostFarAsked = 8;
@@ -215,11 +216,20 @@ os::Time Member::turn() {
       std::clamp<size_t>(others_.fleet_size() / kRecordersForAKeeper,
                          ledger::fewest_keepers(options_.copies), ledger::kMostKeepers - 2);
   if (std::cmp_greater_equal(keepers.seats_size(), enough)) {
-    turn_ = {keepers.lineage(), os::Time::min()};
+    turn_ = {keepers.lineage(), first_turn()};
   } else if (turn_.lineage != keepers.lineage()) {
     turn_ = {keepers.lineage(), host_.loop.now() + pause_before_asking_keepers()};
   }
   return turn_.time;
+}
+
+// A new recorder's watch takes several calls, and needs a ring that has found its relay.
+os::Time Member::first_turn() const {
+  const size_t size = others_.fleet_size();
+  if (size <= WatchRoute::kLargestUnpaced || watch_->entry() > 0 || standing_.stored().has_row())
+    return os::Time::min();
+  const os::Duration span = kFleetsJoiningPeriod * size;
+  return started_ + span / 2 + span * static_cast<int>(key_of(self_.id()) % 1000) / 1000;
 }
 
 ledger::Options Member::ledger_options() const {

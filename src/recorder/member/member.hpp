@@ -85,6 +85,7 @@ class Member {
   bool is_in_large_fleet() const { return others_.delegates().stretches() > 0; }
   os::Duration pause_before_asking_keepers() const;
   os::Time turn();
+  os::Time first_turn() const;
   ledger::Options ledger_options() const;
   void take_cluster_row(const protocol::LedgerRow& row, uint64_t entry);
   void take_own_row(std::optional<BytesView> value, uint64_t entry);
@@ -131,7 +132,8 @@ class Member {
   os::Signal row_changed_;
   Admission admission_;
   std::optional<Revocations> revocations_;
-  WatchRoute watch_route_{host_, self_, client_, options_.ledger.watch_arcs, others_.all};
+  WatchRoute watch_route_{
+      host_, self_, client_, options_.ledger.watch_arcs, others_.all, others_.fleet_size};
   std::optional<LedgerWatch> watch_;
   std::optional<BinPurger> purger_;
   std::optional<Joiner> joiner_;

@@ -14,8 +14,18 @@ using namespace std::chrono_literals;
 constexpr os::Duration kGatherTime = 30ms;
 // So that a silent keeper is not taken for a silent relay.
 constexpr os::Duration kTimeToReturn = 100ms;
+// A watch then waits for much less than its caller does.
+constexpr double kCallsPerSecond = 3;
+constexpr double kCallsInReserve = 4;
 
 }  // namespace
+
+WatchRelay::WatchRelay(os::Host& host, const ledger::Client& client, std::function<bool()> is_paced)
+    : host_(host),
+      client_(client),
+      is_paced_(std::move(is_paced)),
+      calls_(kCallsPerSecond, kCallsInReserve),
+      tasks_(host.loop) {}
 
 os::Task<ledger::RelayWatch::Reply> WatchRelay::answer(ledger::RelayWatch request,
                                                        os::Time gives_up) {
@@ -40,7 +50,8 @@ os::Task<ledger::RelayWatch::Reply> WatchRelay::answer(ledger::RelayWatch reques
 }
 
 void WatchRelay::queue(const os::Address& keeper, std::shared_ptr<Waiting> waiting) {
-  const os::Time due = std::min(waiting->due, host_.loop.now() + kGatherTime);
+  const os::Time due =
+      std::max(std::min(waiting->due, host_.loop.now() + kGatherTime), calls_.ready_at());
   unsent_[keeper].push_back(std::move(waiting));
   if (due >= flush_due_) return;
   flush_due_ = due;
@@ -49,6 +60,7 @@ void WatchRelay::queue(const os::Address& keeper, std::shared_ptr<Waiting> waiti
 
 void WatchRelay::flush() {
   flush_due_ = os::kNever;
+  if (is_paced_()) calls_.spend(host_.loop.now(), 1);
   for (auto& [keeper, batch] : std::exchange(unsent_, {}))
     tasks_.spawn(send(keeper, std::move(batch)));
 }

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "ledger/client.hpp"
+#include "os/allowance.hpp"
 #include "os/scope.hpp"
 
 namespace tickrec::recorder {
@@ -14,8 +15,8 @@ namespace tickrec::recorder {
 class WatchRelay {
  public:
   // `client` must outlive it.
-  WatchRelay(os::Host& host, const ledger::Client& client)
-      : host_(host), client_(client), tasks_(host.loop) {}
+  // While `is_paced`, it makes few calls a second, however many watches come.
+  WatchRelay(os::Host& host, const ledger::Client& client, std::function<bool()> is_paced);
 
   // The reply is empty if the keeper is silent, or unknown here. It throws if that refuses.
   os::Task<ledger::RelayWatch::Reply> answer(ledger::RelayWatch request, os::Time gives_up);
@@ -39,6 +40,8 @@ class WatchRelay {
 
   os::Host& host_;
   const ledger::Client& client_;
+  const std::function<bool()> is_paced_;
+  os::Allowance calls_;
   os::Time next_tick_;  // All waits end together, so that the next watches come together.
   std::map<os::Address, Batch> unsent_;  // By their keepers.
   os::Time flush_due_ = os::kNever;

@@ -16,19 +16,28 @@ constexpr os::Duration kShunTime = 2min;
 // After any failure. It is long enough to find out whether the keeper is silent.
 constexpr os::Duration kDirectTime = 5s;
 constexpr os::Duration kTimeForRelay = 200ms;
+// Of a paced fleet, if all its watches fail.
+constexpr size_t kMostGoingRound = 100;
 
 }  // namespace
 
 WatchRoute::WatchRoute(os::Host& host, const protocol::RecorderInfo& self,
-                       const ledger::Client& client, uint64_t arcs, Followers followers)
+                       const ledger::Client& client, uint64_t arcs, Followers followers,
+                       std::function<size_t()> fleet_size)
     : host_(host),
       self_(self),
       arcs_(arcs),
       followers_(std::move(followers)),
-      relay_(host, client) {}
+      fleet_size_(std::move(fleet_size)),
+      relay_(host, client, [this] { return fleet_size_() > kLargestUnpaced; }) {}
+
+// Arcs are out of step with the delegates' stretches, so that few recorders are the last of both.
+uint64_t WatchRoute::place_of(const os::Address& address) const {
+  return key_of(address) + UINT64_MAX / 2 / arcs_;
+}
 
 uint64_t WatchRoute::arc_of(const os::Address& address) const {
-  return key_of(address) / 2 / (UINT64_MAX / 2 / arcs_ + 1);
+  return place_of(address) / 2 / (UINT64_MAX / 2 / arcs_ + 1);
 }
 
 std::optional<os::Address> WatchRoute::choose_relay() {
@@ -39,7 +48,7 @@ std::optional<os::Address> WatchRoute::choose_relay() {
   if (now < relays_until_ && !shunned_.contains(self_.address())) last = self_.address();
   const std::vector<os::Address> followers = followers_();
   for (const os::Address& follower : followers | std::views::take(Roster::kFollowers)) {
-    if (arc_of(follower) != arc() || key_of(follower) < key_of(self_.address())) break;
+    if (arc_of(follower) != arc() || place_of(follower) < place_of(self_.address())) break;
     if (!shunned_.contains(follower)) last = follower;
   }
   return last;
@@ -63,7 +72,12 @@ os::Task<std::optional<ledger::Watch::Reply>> WatchRoute::call(os::Address keepe
   const bool is_answered = relayed && relayed->reply().has_known();
   if (is_answered) co_return std::move(*relayed->mutable_reply());
   if (!relayed) shunned_[*relay] = host_.loop.now() + kShunTime;
-  direct_until_ = host_.loop.now() + kDirectTime;
+  const size_t size = fleet_size_();
+  if (size <= kLargestUnpaced || host_.random.below(size) < kMostGoingRound) {
+    direct_until_ = host_.loop.now() + kDirectTime;
+  } else if (relayed) {
+    fail(Cause::kUnavailable, "the keeper does not answer the relay");
+  }
   co_return std::nullopt;
 }
 

@@ -13,9 +13,13 @@ class WatchRoute {
   // The other recorders that are known, the next on the ring first.
   using Followers = std::function<std::vector<os::Address>()>;
 
+  // In a larger fleet, the keepers could not answer all who go round their relays, or a call for
+  // each watch that a relay is given (rule 37).
+  static constexpr size_t kLargestUnpaced = 2000;
+
   // `self` and `client` must outlive it.
   WatchRoute(os::Host& host, const protocol::RecorderInfo& self, const ledger::Client& client,
-             uint64_t arcs, Followers followers);
+             uint64_t arcs, Followers followers, std::function<size_t()> fleet_size);
 
   // Those of one arc must choose their keeper alike.
   uint64_t arc() const { return arc_of(self_.address()); }
@@ -26,6 +30,7 @@ class WatchRoute {
   os::Task<ledger::RelayWatch::Reply> answer(ledger::RelayWatch request, os::Time gives_up);
 
  private:
+  uint64_t place_of(const os::Address& address) const;
   uint64_t arc_of(const os::Address& address) const;
   std::optional<os::Address> choose_relay();
 
@@ -33,6 +38,7 @@ class WatchRoute {
   const protocol::RecorderInfo& self_;
   const uint64_t arcs_;
   Followers followers_;
+  std::function<size_t()> fleet_size_;
   WatchRelay relay_;
   os::Time relays_until_ = os::Time::min();  // Another has lately come this way.
   os::Time direct_until_ = os::Time::min();

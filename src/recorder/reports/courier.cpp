@@ -21,6 +21,8 @@ constexpr os::Duration kDirectTime = 1min;
 // On average, while the delegate cannot reach a gateway. Usually it is down, and when it comes back
 // few are calling it.
 constexpr os::Duration kDirectTryPause = 20s;
+// With more, that grows as the fleet does, so a gateway that is overloaded gets no more such calls.
+constexpr size_t kStretchesOfAThousand = 32;
 constexpr os::Duration kLookPeriod = 250ms;
 
 }  // namespace
@@ -78,8 +80,11 @@ os::Task<Inventory::Reply> Courier::deliver(os::Address gateway, const Inventory
     co_return format::parse<Inventory::Reply>(delivery->reply(), "a reply");
   }
   const bool is_time_to_try = now >= direct_try;
-  if (is_time_to_try || direct_try == os::kNever)
-    direct_try = now + kDirectTryPause / 2 + host_.random.up_to(kDirectTryPause);
+  if (is_time_to_try || direct_try == os::kNever) {
+    const auto side =
+        static_cast<int>(std::max<size_t>(delegates_.stretches() / kStretchesOfAThousand, 1));
+    direct_try = now + kDirectTryPause / 2 + host_.random.up_to(side * side * kDirectTryPause);
+  }
   if (!is_time_to_try) fail(Cause::kUnavailable, "{}", delivery->failure());
   Inventory::Reply reply = co_await send_directly(gateway, inventory);
   go_directly(gateway);

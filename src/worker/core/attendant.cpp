@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.hpp"
+#include "os/address.hpp"
 #include "protocol/heartbeat.hpp"
 
 namespace tickrec::worker {
@@ -24,6 +25,8 @@ constexpr os::Duration kOlderPause = 5s;
 constexpr size_t kSeedsBeforeGateway = 4;
 constexpr size_t kFewSeeds = 16;
 constexpr os::Duration kLongestPauseInCrowd = 24s;
+// For the recorder of its own machine, which may be starting too.
+constexpr os::Duration kTimeForOwnRecorder = 2s;
 
 }  // namespace
 
@@ -98,6 +101,12 @@ os::Task<> Attendant::keep_attending() {
 }
 
 Attendant::Contact Attendant::next_contact() {
+  // A large fleet's workers would be half of the seeds' callers. Its recorders mostly use one port.
+  if (seeds_.size() > kFewSeeds && heard_ == os::Time::min() &&
+      host_.loop.now() < started_ + kTimeForOwnRecorder) {
+    const std::string own_host = os::split_address(state_().load().address()).host;
+    return {os::join_address({own_host, os::split_address(seeds_.front()).port}), true};
+  }
   if (!fallbacks_.empty()) {
     Contact contact{std::move(fallbacks_.front())};
     fallbacks_.pop_front();

@@ -50,6 +50,7 @@ class Attendant {
   std::set<os::Address> named_;              // The gateways that were last said to be up.
   std::deque<os::Address> fallbacks_;        // Recorders that its last one named.
   std::map<os::Address, os::Time> shunned_;  // Until when.
+  const os::Time started_ = host_.loop.now();
   size_t turn_;
   size_t first_contacts_ = 0;  // Since it was last answered.
   os::Time heard_ = os::Time::min();

@@ -66,10 +66,12 @@ class Trial {
 
  private:
   void start() {
-    const Census census(fleet_);
+    const Census first(fleet_);
     const os::Time all_started = universe_.now() + 1s * plan_.head_start_s;
     tasks_.spawn(watch_ledger(all_started));
     universe_.run_for(all_started + kRoomsOpen - universe_.now());
+    print("founding", first);
+    const Census census(fleet_);
     traffic_.open_rooms(plan_.rooms);
     universe_.run_for(1s);
     press_for(10s, "first");
