@@ -26,6 +26,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Simulating a fleet whose packets are dear](fleet-simulation.md)
 - [Starting a thousand machines together](fleet-start.md)
 - [A flood of marks in a large fleet](flood-of-marks.md)
+- [Finding a mark on real machines](finding-on-real-machines.md)
 
 ## Capture
 

@@ -1,10 +1,21 @@
 #include "cli/command.hpp"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <system_error>
 
 namespace tickrec::cli {
+namespace {
+
+// Whoever uses the folder reports any failure.
+void make_unsynced(const std::filesystem::path& folder) {
+  if (::mkdir(folder.c_str(), 0700) == 0 || errno != ENOENT || !folder.has_relative_path()) return;
+  make_unsynced(folder.parent_path());
+  ::mkdir(folder.c_str(), 0700);
+}
+
+}  // namespace
 
 std::vector<Command>& commands() {
   static std::vector<Command> all;
@@ -27,7 +38,10 @@ protocol::Gateways& Context::gateways() {
 }
 
 protocol::Directory& Context::directory() {
-  if (!directory_) directory_.emplace(host(), gateways(), settings());
+  if (directory_) return *directory_;
+  directory_.emplace(host(), gateways(), settings());
+  // A look-up notes recorders there. It would make the folder durably, and wait for a busy disk.
+  if (settings().recorders.size() > protocol::Seeds::kFew) make_unsynced(settings().cache);
   return *directory_;
 }
 

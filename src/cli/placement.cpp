@@ -19,7 +19,8 @@ std::unique_ptr<rerun::Workers> Placement::find_workers(Context& context,
   if (target.game_output) fail(Cause::kInvalid, "workers do not show --game-output; leave one out");
   return std::make_unique<rerun::Workers>(
       context.real(), context.settings(),
-      rerun::Workers::Options{jobs ? job_count(jobs) : kMostJobs, is_cold});
+      rerun::Workers::Options{jobs ? job_count(jobs) : kMostJobs, is_cold,
+                              context.directory().share_first_contacts()});
 }
 
 std::optional<rerun::Summary> run_on(rerun::Workers* workers, rerun::Recording& recording,

@@ -5,6 +5,7 @@
 #include "cli/command.hpp"
 #include "cli/table.hpp"
 #include "gateway/api/json.hpp"
+#include "os/scope.hpp"
 #include "protocol/recorder.pb.h"
 
 namespace tickrec::cli {
@@ -123,12 +124,12 @@ void print_recorders(const GetStatus::Reply& status, bool all, int64_t now_unix_
 }
 
 // Only the settings' owner can tell, and only by asking, since an address has many spellings.
-bool has_only_silent_recorders(Context& context) {
+os::Task<bool> has_only_silent_recorders(Context& context) {
   constexpr auto kPatience = std::chrono::seconds(2);
-  if (context.settings().recorders.empty()) return false;
+  if (context.settings().recorders.empty()) co_return false;
   protocol::Gateways any(context.host(), context.settings().recorders);
-  const auto pong = context.run(os::attempt(any.call(protocol::Ping(), kPatience)));
-  return !pong && pong.error().cause() == Cause::kUnavailable;
+  const auto pong = co_await os::attempt(any.call(protocol::Ping(), kPatience));
+  co_return !pong && pong.error().cause() == Cause::kUnavailable;
 }
 
 struct Status {
@@ -139,9 +140,11 @@ struct Status {
   }
 
   Exit run(Context& context) const {
+    os::Group<bool, bool> beside(context.host().loop);
+    beside.add(true, has_only_silent_recorders(context));
     GetStatus::Reply status = context.ask(GetStatus());
     if (std::ranges::any_of(status.recorders(), &RecorderStatus::up) &&
-        has_only_silent_recorders(context)) {
+        *context.run(beside.next()).value().outcome) {
       status.add_warnings(
           "none of the recorders that your setting 'recorders' names answers, so re-runs and new "
           "rooms start late, and need a gateway. If they are retired, name others in every "

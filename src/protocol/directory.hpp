@@ -35,6 +35,7 @@ class Directory {
 
   // Recorders to ask, the best first.
   std::vector<os::Address> recorders() const { return seeds_.addresses(); }
+  std::vector<os::Address> share_first_contacts() { return seeds_.share_first_contacts(); }
 
  private:
   struct Search;

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <set>
+#include <span>
 
 #include "base/prefix.hpp"
+#include "protocol/recorder.pb.h"
 
 namespace tickrec::protocol {
 namespace {
@@ -69,6 +71,31 @@ Seeds::Seeds(os::Host& host, std::vector<os::Address> addresses, unsigned copies
   if (is_seed) stand_in_.clear();
 }
 
+std::vector<os::Address> Seeds::share_first_contacts() {
+  if (addresses_.size() <= kFew || !stand_in_.empty()) return {};
+  shares_first_contacts_ = true;
+  return {addresses_.begin(), addresses_.begin() + 2};
+}
+
+// Only the contact is made twice, since a question costs the fleet ten calls (rule 39).
+os::Task<> Seeds::put_quicker_first() {
+  os::Group<os::Address, Ping::Reply> pings(host_.loop);
+  for (const os::Address& seed : std::span(addresses_).first(2))
+    pings.add(seed, call(host_, seed, Ping(), kTimeForOtherSeeds));
+  const os::Time deadline =
+      host_.loop.now() + host_.detector.patience(addresses_[0], 2 * kTimeToPing);
+  while (auto finished = co_await pings.next(deadline)) {
+    if (!finished->outcome) continue;
+    if (finished->key == addresses_[1]) std::swap(addresses_[0], addresses_[1]);
+    co_return;
+  }
+  // Unless they are only far away, others will do better.
+  if (std::ranges::all_of(std::span(addresses_).first(2), [this](const os::Address& seed) {
+        return host_.network.round_trip(seed) == 0s;
+      }))
+    std::ranges::rotate(addresses_, addresses_.begin() + 2);
+}
+
 // One that is only remembered may have left the fleet.
 bool Seeds::may_another_do_better(const os::Address& asked, const Find::Reply& reply) const {
   return std::ranges::none_of(reply.findings().matches(), exists) &&
@@ -90,6 +117,7 @@ bool Seeds::may_another_do_better(const os::Address&, const GetStanding::Reply& 
 template <typename Request>
 os::Task<typename Request::Reply> Seeds::ask(Request request, os::Duration time) {
   using Reply = typename Request::Reply;
+  if (std::exchange(shares_first_contacts_, false)) co_await put_quicker_first();
   const os::Time deadline = host_.loop.now() + time + kTimeForOtherSeeds;
   std::vector<os::Address> unasked;
   for (const size_t place : silent_last(host_.detector, addresses_))

@@ -27,6 +27,10 @@ inline os::Lane lane_of(Locating caller) {
 // No one recorder's failure to reach others is taken for their silence.
 class Seeds {
  public:
+  // A longer list is a large fleet's, where a first contact takes ten times as long as a call, and
+  // now and then far longer.
+  static constexpr size_t kFew = 16;
+
   // With a `cache`, a recorder that is remembered there is asked first.
   Seeds(os::Host& host, std::vector<os::Address> addresses, unsigned copies,
         const os::Path& cache = {});
@@ -44,12 +48,16 @@ class Seeds {
   bool empty() const { return addresses_.empty(); }
   // The one that answered last is first.
   const std::vector<os::Address>& addresses() const { return addresses_; }
+  // For a command that has another question for any recorder, in a large fleet: two seeds to ask
+  // at once, or else none. The look-up then goes to the quicker of those, over the same connection.
+  std::vector<os::Address> share_first_contacts();
   os::Host& host() const { return host_; }
   unsigned copies() const { return copies_; }
 
  private:
   template <typename Request>
   os::Task<typename Request::Reply> ask(Request request, os::Duration time);
+  os::Task<> put_quicker_first();
   bool may_another_do_better(const os::Address& asked, const Find::Reply& reply) const;
   static bool may_another_do_better(const os::Address& asked, const Survey::Reply& reply);
   static bool may_another_do_better(const os::Address& asked, const GetStanding::Reply& reply);
@@ -64,6 +72,7 @@ class Seeds {
   RememberedRecorders remembered_;
   os::Address stand_in_;  // The one of those that is among `addresses_`.
   bool may_survey_ = true;
+  bool shares_first_contacts_ = false;  // Until its first question.
 };
 
 // Throws kInvalid if there are several. If there is none, it throws kNotFound only if no recorder

@@ -1,5 +1,7 @@
 #include "schedule/roster.hpp"
 
+#include "os/scope.hpp"
+
 namespace tickrec::schedule {
 
 using namespace std::chrono_literals;
@@ -61,11 +63,19 @@ void Roster::name_some(size_t most, google::protobuf::RepeatedPtrField<WorkerLoa
 }
 
 os::Task<std::vector<WorkerLoad>> find_workers(os::Host& host, const protocol::Settings& settings,
-                                               size_t most) {
+                                               size_t most, std::vector<os::Address> contacting) {
   // The list is in memory, and a play cannot start without it.
   constexpr os::Duration kPatience = 50ms;
   protocol::ListWorkers request;
   request.set_most(most);
+  os::Group<os::Address, protocol::ListWorkers::Reply> calls(host.loop);
+  for (const os::Address& recorder : contacting)
+    calls.add(recorder, protocol::call(host, recorder, request, protocol::Gateways::kTimeout));
+  const os::Time deadline = host.loop.now() + protocol::Gateways::kPatience;
+  while (auto first = co_await calls.next(deadline)) {
+    if (first->outcome && !first->outcome->workers().empty())
+      co_return std::vector(first->outcome->workers().begin(), first->outcome->workers().end());
+  }
   const std::array sources{&settings.recorders, &settings.gateways};
   for (const std::vector<os::Address>* addresses : sources) {
     protocol::Gateways any(host, *addresses);

@@ -45,8 +45,10 @@ class Roster {
   std::vector<Known> workers_;
 };
 
-// Asks a recorder, and then a gateway if that names none. It throws only kDenied.
+// Asks a recorder, and then a gateway if that names none. It throws only kDenied. Those that
+// the caller is `contacting` anyway are asked first, all at once.
 os::Task<std::vector<WorkerLoad>> find_workers(os::Host& host, const protocol::Settings& settings,
-                                               size_t most = kUsuallyListed);
+                                               size_t most = kUsuallyListed,
+                                               std::vector<os::Address> contacting = {});
 
 }  // namespace tickrec::schedule

@@ -69,7 +69,7 @@ protocol::Query query_for(const TrialRequest& request, const Trial& trial,
 Workers::Workers(os::RealHost& real, const protocol::Settings& settings, Options options)
     : real_(real),
       settings_(settings),
-      options_(options),
+      options_(std::move(options)),
       scheduler_(real.host()),
       choice_{.workers = [this] { return listed_; }, .timeout = kTimeout, .waits = false},
       finding_(real.loop()) {
@@ -77,7 +77,8 @@ Workers::Workers(os::RealHost& real, const protocol::Settings& settings, Options
 }
 
 os::Task<> Workers::find_and_probe() {
-  std::vector<WorkerLoad> found = co_await schedule::find_workers(real_.host(), settings_);
+  std::vector<WorkerLoad> found = co_await schedule::find_workers(
+      real_.host(), settings_, schedule::kUsuallyListed, options_.contacting);
   std::erase_if(found, gives_older_verdicts);
   listed_ = found;
   std::vector<WorkerLoad> probed = co_await scheduler_.probe_first(found);

@@ -18,6 +18,7 @@ class Workers {
   struct Options {
     size_t most_pieces = SIZE_MAX;
     bool is_cold = false;  // They use nothing that they have fetched or are playing for others.
+    std::vector<os::Address> contacting;  // Recorders that the look-up calls anyway.
   };
 
   // It finds and probes workers whenever `real` runs, so make it before looking the mark up. Both

@@ -29,8 +29,10 @@ os::Task<> Command::fetch(protocol::LocateMark::Reply located) {
   if (!missing.empty()) fail(Cause::kUnavailable, "{} of its objects are missing", missing.size());
 }
 
-os::Task<schedule::WorkerChoice> Command::find_workers(const protocol::Settings& settings) {
-  std::vector<protocol::WorkerLoad> listed = co_await schedule::find_workers(host, settings);
+os::Task<schedule::WorkerChoice> Command::find_workers(const protocol::Settings& settings,
+                                                       std::vector<os::Address> contacting) {
+  std::vector<protocol::WorkerLoad> listed =
+      co_await schedule::find_workers(host, settings, schedule::kUsuallyListed, contacting);
   schedule::WorkerChoice choice{
       .workers = [listed] { return listed; }, .timeout = 1min, .waits = false};
   auto probing = scheduler.probe_first(listed);

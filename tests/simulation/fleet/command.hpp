@@ -22,7 +22,8 @@ class Command {
   // Throws kUnavailable unless every object of its holds arrives.
   os::Task<> fetch(protocol::LocateMark::Reply located);
   // As `rerun --workers` does, with the reference room's window. `settings` must outlive the task.
-  os::Task<schedule::WorkerChoice> find_workers(const protocol::Settings& settings);
+  os::Task<schedule::WorkerChoice> find_workers(const protocol::Settings& settings,
+                                                std::vector<os::Address> contacting);
   os::Task<> play(protocol::LocateMark::Reply located, schedule::WorkerChoice choice);
 
   sim::Process process;

@@ -127,7 +127,8 @@ os::Task<> Traffic::rerun(Command& command, MarkId mark, Press press) {
   const os::Time start = universe_.now();
   const size_t look_up = press.seen->look_ups.begin();
   os::Group<bool, schedule::WorkerChoice> finding(command.host.loop);
-  finding.add(true, command.find_workers(fleet_.settings()));
+  finding.add(true,
+              command.find_workers(fleet_.settings(), command.directory.share_first_contacts()));
   protocol::LocateMark::Reply located = co_await command.locate(mark);
   if (located.confirmed()) press.seen->look_ups.end(look_up, universe_.now() - start);
   auto found = co_await finding.next();
