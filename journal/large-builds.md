@@ -16,7 +16,20 @@ Together: 72 s to 21 s. A guard that never fires takes 15 s, with its confirmati
 An unused `Vector<int>` leaves a doubt about a stale pointer, after which each comparison walks both worlds whole. Those walks were spaced by the world's bytes, which gave Godot one every few steps, and no end in four minutes.
 They are now spaced by its number of objects too.
 
-**A wrong guess** was that decoding types is the cost. It was a tenth. The plan to compare messages first would have saved only the 7 s that naming the fields now takes, so a message is only listed first.
+**A wrong guess** was that decoding types is the cost. It was a tenth. At this size, comparing messages first would save only the 7 s that naming the fields now takes, so a message is only listed first.
+
+### Larger worlds
+
+The same fix, with idle nodes added to the scene. The last world has 250 MB, about ten times the first.
+
+| Nodes | Verdict | Of that, playing and comparing | Memory | `inspect`, the second time |
+|--:|--:|--:|--:|--:|
+| 43 | 20 s | 8 s | 2.7 GB | 1.2 s |
+| 120,000 | 30 s | 20 s | 3.3 GB | 1.4 s |
+| 360,000 | 74 s | 64 s | 7.7 GB | 7 s |
+
+Ten times the world takes under four times as long, and the profile has no search that grows with it. But naming the fields walks both worlds whole, at about 20 bytes of memory for each byte of such a world.
+Where a message has already given the verdict, that walk could be left out or start from the changed bytes. Why the last `inspect` is slower was not found.
 
 ## `inspect`
 

@@ -277,7 +277,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [An unchanged server "Differed" from its mark of 0.3.0, by its locks](older-locks-differ.md)
 - [A pointer to a deleted object made a harmless patch differ](stale-pointer-differs.md)
 - [An untyped pointer to freed memory made a harmless patch differ](untyped-stale-pointer-differs.md)
-- [A changed file that the room read by another name was not tried](changed-file-by-another-name.md)
+- [A changed file that the room read by another name was not tried](changed-file-by-another-name.md): **open for a hard link**
 - [The page replaced an unseen edit, and lost or hid other things](page-loses-edits-and-answers.md)
 - [A patch's counter outside the world started again in each interval](outside-counter-identical.md)
 - [`status` had no warning while marks were in one zone only](one-zone-is-not-short.md)

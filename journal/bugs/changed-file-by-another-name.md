@@ -1,5 +1,5 @@
 # A changed file that the room read by another name was not tried
-Kind: wrong answers. State: fixed.
+Kind: wrong answers. State: fixed, but for a hard link whose other name the room never used.
 
 **Found by** a model tester, before any release had `--file`.
 
@@ -9,4 +9,4 @@ Kind: wrong answers. State: fixed.
 
 **Fix.** A link's target, and any path with the same device, inode, size and time, count as the same file. A report also says how many of a folder's files the room never used.
 
-**Test.** `test_and_by_whatever_name` in `tests/e2e/servers/test_changed_files.py`.
+**Test.** `test_and_by_whatever_name` in `tests/e2e/servers/test_changed_files.py`. `test_or_by_a_hard_link_alone` is expected to fail.

@@ -149,6 +149,17 @@ def test_and_by_whatever_name(servers, first, later):
         assert "could be any of the room's" in room.refusal("--file", "data")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_or_by_a_hard_link_alone(servers):
+    (servers.folder / "data").mkdir()
+    (servers.folder / "data/damage.cfg").touch()
+    (servers.folder / "link.cfg").hardlink_to(servers.folder / "data/damage.cfg")
+    room = Room(servers, 'streamed("data/other.cfg")', 'streamed("link.cfg")',
+                {"data/other.cfg": "0"})
+    room.write({"data/damage.cfg": "25"})
+    assert room.report("--file", "data", code=None)["verdict"] != "identical"
+
+
 @pytest.mark.parametrize("start, first_step", [(0, 0), (5, 5), (25, 9)])
 def test_the_patch_plays_from_before_the_first_read_and_no_earlier(servers, start, first_step):
     room = Room(servers, later=DAMAGE)
