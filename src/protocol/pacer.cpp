@@ -170,10 +170,11 @@ void Pacer::bound_round_trip(Peer& peer, os::Duration most) {
   has_near_peer_ = has_near_peer_ || most <= kFar;
 }
 
-// It shrinks only if the message met a queue, since its sender may have had little to send.
+// It shrinks only if the message met a queue, since its sender may have had little to send. A
+// second round trip is no queue: TCP needs one while it grows, and a busy recorder takes as long.
 void Pacer::fit_window(const os::Address& to, size_t bytes, os::Duration took, unsigned lane) {
   Peer& peer = peers_.at(to);
-  const os::Duration allowed = peer.round_trip.value() + kTurn;
+  const os::Duration allowed = 2 * peer.round_trip.value() + kTurn;
   const auto last_used = std::exchange(peer.lane_used.at(lane), loop_.now());
   const bool was_warm = last_used >= loop_.now() - took - kColdAfter;
   const size_t fitting = bytes * allowed.count() / std::max<os::Duration>(took, 1ms).count();

@@ -25,7 +25,7 @@ enum class Urgency : uint8_t {
 // Makes one process's uploads take turns, each of about 50 ms, the most urgent first. Without it
 // they fill the queue of a narrow link, and a mark's few kilobytes wait there for seconds.
 //
-// A far peer has a window instead: as many bytes as its path carries in a round trip and one turn.
+// A far peer has a window instead: as many bytes as its path carries in two round trips and a turn.
 // They go in several messages at once, each on a connection of its own.
 class Pacer {
  public:

@@ -120,11 +120,20 @@ TEST_F(PacerTest, AFarPeersWindowFitsItsPathAndSaysNothingOfThisLink) {
         const os::Duration took = std::max<os::Duration>(80ms, 1ms * (window() / bytes_per_ms));
         pacer.measure(far, own, took, {0, window() - own});
       }
-      EXPECT_NEAR(window(), 130 * bytes_per_ms, 2 * bytes_per_ms);
+      EXPECT_NEAR(window(), 210 * bytes_per_ms, 2 * bytes_per_ms);
     }
   }
   EXPECT_FALSE(pacer.link_is_narrow());
   EXPECT_EQ(pacer.message_bytes("near", Urgency::kHistory), near_bytes);
+}
+
+TEST_F(PacerTest, AFarPeerThatTakesASecondRoundTripKeepsAWideWindow) {
+  pacer.note_round_trip("a", 80ms);
+  for (int i = 0; i < 30; ++i) {
+    const size_t own = pacer.message_bytes("a", Urgency::kHistory);
+    pacer.measure("a", own, 160ms, {0, (Pacer::kMostLanes - 1) * own});
+  }
+  EXPECT_GT(pacer.message_bytes("a", Urgency::kHistory), 1'000'000);
 }
 
 TEST_F(PacerTest, ASlowAnswerMakesNoPeerFar) {
