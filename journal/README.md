@@ -155,6 +155,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Making step 0 again](remaking-step-0.md)
 - [Points at which a window can be split](split-points.md)
 - [A heavy room sends each byte once, and stripes its points](heavy-presses.md)
+- [Sites that are far apart](far-sites.md)
 - [A re-run from 80 ms away](distant-engineers.md)
 - [Beating the game's own time](segments.md)
 - [What a press costs, and where its plays wait](waiting-for-a-core.md)

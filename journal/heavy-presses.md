@@ -41,3 +41,45 @@ The dealer may use fewer points than it is offered.
 | Use a point as the next press's shortcut | Not built. A chain is full after about 38 s of play, so only presses within 8 s could share it |
 
 Points went through the spool at first, like any checkpoint. Its copy on disk took 8% of the uplink's time for them, and they could push screenshots out of the buffer. They now stay in plain memory.
+
+## The codec
+
+A profile gave zstd most of the 230 ms that a scattered shortcut took to pack, and all it finds there is the zero words. Eight slices of 512 bytes now say whether it would find more, and if not, the key is plain lines.
+The choice depends on the chunk alone, and applies to bases too, so that rooms still share keys. Any other chunk gets the same key as in 0.3.0. Repeats that the slices miss are lost, and no game was searched for such.
+
+With that, a scattered shortcut and its seven points took 0.30 s on the packing thread, and a sweep's shortcut and two points 0.65 s. A fifth of each is SHA-256.
+The next profile led to AVX-512 for making and applying lines, and to not trying a delta for a chunk that was rewritten at once. Those two were not timed.
+
+## What it gains
+
+On one shared computer at a load of 30 to 50, `bench/reruns/heavy.py scattered` had one run of each, with a G of 5.4 to 5.6 s. Its workers had no spare cores, so only the other rows say anything.
+
+| | 93425447 | With stripes |
+|---|--:|--:|
+| Eight cores: a new mark; an old one, s | 5.0; 4.9 | 2.35; 1.85 |
+| MB that the room sends for each press, with its waypoints | 66 | 66 |
+| The recorders' CPU for each press, s | 0.91 | 0.84 |
+| Late steps | 0 | 0 |
+
+`limits.toml` ran once for each on 100 one-core machines. The second run had others' changes too, and its hosts stole 7% of the cores, against 2%.
+
+| Heavy rooms | 93425447 | 9000da9f |
+|---|--:|--:|
+| F8-to-rerun of ordinary presses: median; worst, s | 7.25; 32.7 | 5.55; 35.2 |
+| Quiet presses: median; worst, s. The must is 5.0 at p99 | | 5.3; 18.4 |
+| A mark a minute later: median; worst, s | 7.4; 19.7 | 4.6; 9.7 |
+| Pieces, and their CPU in s, at the median | 1; 5.4 | 3; 6.0 |
+| Recording CPU, % | 5.8 | 6.0 |
+| Late steps: heavy rooms; all rooms, % | 12; 1.4 | 17; 4.1 |
+| All bytes written, against naive, % | 14.6 | 16.1 |
+
+**So the target is missed, and more steps were late.** How much of that is the hosts' was not isolated. Sweeps and Brawl were not timed from press to verdict.
+
+## What stands in the way
+
+- **Presses with no points.** Heavy rooms had 143 presses, and striped points were sent 92 times. The busiest room was pressed every few seconds, made a new chain for nearly each, took up to 8 s to send them, and ran out of its allowance.
+  We had thought that a later window needs a plan of its own. Presses that share a shortcut now share its chain and its stripes, and the allowance is 8 MB a second in place of 6. That has run only in the simulation.
+  Several presses after the recorders' crash had none either, for a reason that was not logged. Most reasons now are.
+- **The room.** Points mostly took 0.3 to 1.8 s to pack beside its games, and then 0.6 to 2.2 s to send.
+- **The workers.** A later part took 1 to 1.5 s to get its 25 to 50 MB, and 1.3 s to play 120 steps. The presses that had six or seven parts took 2.8 to 6.0 s. The dealer prices every part's world as the first's.
+- One lost stripe loses all of a mark's points. A stripe of parity would cost the room a fifth more.

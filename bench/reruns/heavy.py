@@ -19,7 +19,7 @@ from rerun_rig import CORES, STEPS_PER_S, time_answer  # noqa: E402
 from rig import Cluster, Program, cpu_seconds, enter_own_network, temporary_cluster  # noqa: E402
 
 WINDOW = 30 * STEPS_PER_S
-WAYS = {"workers": ["--workers", "--cold"], "eight cores": []}
+WAYS: dict[str, list[str]] = {"workers": ["--workers", "--cold"], "eight cores": []}
 
 
 def uplink_seconds(room: Program) -> float:
@@ -30,9 +30,9 @@ def uplink_seconds(room: Program) -> float:
 def measure(cluster: Cluster, kind: str, options: argparse.Namespace) -> dict[str, list[float]]:
     age = options.age_s * STEPS_PER_S
     steps = [age + WINDOW + 67 + 337 * number for number in range(options.presses)]
-    room = cluster.room(*ROOMS[kind], "--players=64", "--unique-percent=40", f"--age-steps={age}",
-                        "--age-players=64", f"--lead-steps={WINDOW}", f"--steps={steps[-1] + 420}",
-                        *(f"--mark={step}" for step in steps))
+    flags = [*ROOMS[kind], *(f"--mark={step}" for step in steps)]
+    room = cluster.room(*flags, "--players=64", "--unique-percent=40", f"--age-steps={age}",
+                        "--age-players=64", f"--lead-steps={WINDOW}", f"--steps={steps[-1] + 420}")
     figures = defaultdict(list)
 
     def rerun(mark: str, way: str) -> float:

@@ -1,0 +1,42 @@
+# Sites that are far apart
+
+## The problem
+
+With two zones 80 ms apart, repair ran at 4 to 5 MB/s on a link that carries 280, and a young room's press took 13 to 23 s.
+The pacer subtracted the nearest peer's round trip from every call, so distance looked like a narrow link, and turns shrank to 138 kB. Each delivery also waited for one reply before its next message.
+
+## What was built
+
+| Change | Why |
+|---|---|
+| A round trip for each peer. Only the kernel's timing can make one far | A busy near recorder answers as late as a far one, and must not be sent eight new connections |
+| A window for each far peer, in up to eight messages on eight connections | One connection carries 31 MB/s there, and starts slowly |
+| Far recorders of one zone are each sent a part, and copy the rest from each other | It halves what crosses, for one more round trip |
+| The gateway's window of repairs for a recorder grows while orders stay at 60% of their best rate | 16 MiB was one mark at a time |
+| A press settles for two zones where zones are far apart | See below |
+
+The window is the rate of delivery times an allowed delay. That was a round trip and 50 ms at first. But a message that always takes longer, whatever its size, then shrinks the window to nothing, so it is now two round trips and 50 ms.
+A saturated link's queue is then 130 ms in place of 50.
+
+## What it gains
+
+Each figure is one run on a shared computer, with a thread that delays packets.
+
+| | bddffc7f | With windows for peers, load 50 | And for repairs, load 110 to 300 |
+|---|--:|--:|--:|
+| A young room's press, 20 MB of its own, s | 13 to 23 | 1.2 to 2.0 | 1.2 to 2.1 |
+| Repair, from the far zone's start, MB/s | 4 to 5 | 29, and 45 at best | 21 |
+
+**Repair misses half of the link by far.** In the simulation, whose link carries 125 MB/s and has no TCP, it gets over half. We suspect the window's collapse under the machine's load, and the longer allowed delay came after these runs.
+It has not been timed on the real link, and nor has what the gateway's window gains by itself. The first 5 s of a run go to the restart, and to the gateway's wait for a new recorder.
+
+## Losing one of three sites
+
+`three-sites.toml --scale 0.34` has 26 rooms and nine recorders. Its first run was of little use, since the driver started bots outside their rooms' zones, and 38 presses never reached a room.
+But it showed that presses still took a second 45 s after the loss, and after the site's return too. Each asked two recorders of the third zone in turn before it settled for two zones.
+
+A press now takes its room's own recorders, and a spare from a zone that has not failed it. Zones that are near, such as racks, keep the old rule, since a spare there is cheap.
+The cost is that a room which has left a site stays in two, and repair copies each of its marks to the third.
+
+In the second run, at a load of 110, every gate held: all 91 presses were saved and re-ran, and repair ended 43 s after the loss. From 18 s after it on, no press took half a second to save.
+In the first 10 s, established rooms took up to 1.8 s. Rooms that had just started took up to 5.5 s, since they were placed in the lost site, and a first base waits long for a silent recorder.
