@@ -54,8 +54,26 @@ Seed 1, just before 29eb9108. Packets are a second, at the busiest machine at re
 | 3,000 | 4.6 | 14 | 371 | 561 | 435 | 122 | 109 | 84 |
 | 10,000 | 17.1 | Not known | | | | | | |
 
-The run of 10,000 was stopped after 18 minutes of processor time and 10 GB, before its start had ended. So `bench/fleet/simulated` has yet to pass, and the seeds' trend says that it will not.
 At 3,000, the look-ups of the rooms' first ten seconds had a p99 of 0.56 s.
+
+## Towards 10,000
+
+No run of 10,000 has yet had all join, so `bench/fleet/simulated` has yet to pass. Its first 40 simulated seconds take 12 minutes and 5 GB. Each row adds to those above it. Packets are offered each second, at the busiest machine.
+
+| Change | Changes, s | Gateway, first 10 s | Gateway, next 30 s | Keeper, next 30 s |
+|---|--:|--:|--:|--:|
+| None | Not in 25 | Not known | Not known | Not known |
+| A worker tries its own machine's recorder first. A recorder waits up to 2 s to call a seed, walks to its place before it calls its other links, and reports to no gateway while its seeds are slow | 4.8 | 6,799, with drops | 2,039 | 6,059, with drops |
+| The first report waits 2 ms for each recorder. Few watches go round their relays, a relay makes three calls a second, and first watches are spread over 20 s | 4.5 | 6,646, with drops | Not known | Not known |
+| The first report also waits until the fleet has not seemed to grow for 3 s | 4.6 | 2,583 | 1,037 | 3,491, with drops |
+
+The wait for each recorder gained nothing alone: while the ring takes shape, a recorder takes the fleet for a small one. So 1,144 recorders were delegates, where 128 should be.
+At 1,000 machines, the first row took joining from 11 s to 9, and a seed's packets at rest from 55 to 44.
+
+**What stands in the way.** Keepers that are once full stay so, and have no leader. Each recorder goes to another keeper when its watch fails, so those of one relay drift apart, and each of its three turns a second becomes a call to every keeper.
+That was 327 calls and 144 new connections a second at each, beside 74 calls of delegates with joins. A relay should choose the keeper for all its recorders, and failed watches and joins should wait longer as the fleet grows.
+
+The profile of the simulation is flat. Huge pages save a third, and another allocator saved 12% more, which was not worth a dependency.
 
 ## Left as it was
 

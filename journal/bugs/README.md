@@ -812,6 +812,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Other promises
 
+- [Rooms that came back from a partition had every recorder surveyed](returning-rooms-survey.md)
 - [A server that calls `tickrec_parallel_for` does not link](server-lacks-parallel-for.md)
 - [A real change is `inconclusive` if the patch also reshapes a struct that the game casts](cast-struct-doubts-a-change.md): **open**
 - [A true fix is `inconclusive` if its check fails once a lobby's player has come back](early-joiner-rejoins-closed-lobby.md): **open**
