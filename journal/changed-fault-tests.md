@@ -107,3 +107,21 @@ Model testers who had not made these changes read them. Those that are not liste
 | `Simulation.RoomsThatSendRecipesKeepEveryRule` | It goes on after eight seeds, up to 40, until each rare case is reached. Every seed must keep every rule | A recipe is repaired in 6 of 24 seeds, so one history in ten had none in the first eight |
 | Two tests of `diverged_marks` | Their assertions are those of 0.3.0. They first have the build sampled in another room, and release that room's two marks | They passed only if a worker's sample, which adds a mark, came too late. A version that allowed any number of such marks was looser, and is gone |
 | `test_idle_connections_give_way_to_a_new_one` | It demands a clean close, as in 0.3.0. It first waits until the gateway has read that connection | A socket that is closed with unread bytes is reset. A version that took any reset was looser, and is gone |
+
+## From 93425447 to 31ea5563
+
+A model tester read every test that lost a line. Those that are listed neither here nor above are as strict as before, or stricter.
+It had itself written the changes to `test_monitoring.py`, `test_http_connections.py`, `test_module_loading.py` and `test_engines_answers.py`, which have had no second reader.
+
+| Test | Now | Judgement |
+|---|---|---|
+| `FirstBase.ARecipeThatNeverWorkedIsGivenUpOnceAReaderHasTriedIt` | It was an expected failure. The first listing must now succeed, and give no step that re-runs | Stricter on the listing. **Nothing demands any more that this reader is told why** |
+| `TrackingBudget.TheReferenceRoomIsTrackedWholeOnAUsualMachine` | Its allowance is 1.7 ms, where it was 1.2 | **Looser.** It follows the product's new allowance |
+| `ResumptionTest` | Its costs are constants, with none for a cold walk or for lifting small pages | **Narrower.** It no longer follows the model of costs |
+| `WorkingSetTest` | Each test that starts without marks first plays until 1,000 pages are protected. Each checked step waits for its scan. Marks have about 2.4 times as many steps in which to come back | **Looser** in those, since the first steps after marks go are checked only with usual writes. Stricter on faults: 400 for 900 |
+| Five tests of `EarlyEscape`, `DoesNotStartFromStepsThatPutItOff`, `AVeryHeavyStepGetsMoreTimeToCatchUp…` | Gone, with what they tested | A hash is now always finished, which a new test demands. **That one sets no bound on the time to catch up,** as the last did |
+| `SharedFeedTest.PackingHoldsOnlyAFewObjectsAtATime` | The world is rewritten in two steps, for one | The assertions stand, on that other workload |
+| `test_a_room_that_rewrites_its_world_sends_no_split_points` | Gone. Heavy rooms now send them | A changed promise. **The test in its place bounds no bytes,** and has no sweeping room |
+| `test_nor_is_a_later_entry_of_a_cache` | It demands the obstacle `static_set_up` only with `--from` | The verdict and its step are demanded both ways. **Looser** on how the default finds them |
+| `Dealing.AFullFleetSplitsNothing` | It counts plays that began, and its rivals have a minute of work | **Looser** alone, since offers may wait. `OffersNeverBeginOnCoresThatStayTaken` makes up for it |
+| `test_a_server_that_calls_parallel_for_links` | An expected failure that gave way to `test_parallel_loops.py` | Stricter, but only from C++ |
