@@ -33,7 +33,70 @@ When it needs all earlier steps, it asks the same pass.
 
 One report changed. A patch that fills a cache otherwise still differs in the step that fills it, but no longer has the obstacle `static_set_up` unless `--from` is given.
 
+## New fields
+
+A first attempt must play from step 0, since the new field has no past anywhere else. It now leaves stones, and its values are compared at each checkpoint while its game runs ahead.
+A later attempt is grafted onto it, plays the window at once as a preview, and then follows the stones by the same pass. If it stops or leaves a doubt in the window, its own library plays from step 0 as before.
+Only the latest attempt that it can be grafted onto is followed, since the window is played first.
+
+## Games that log, and servers
+
+**No watching of plays can split a game that enters an `OutsideWorld` scope.** Take a patch whose scope counts its calls, and changes the world at the 30,000th.
+In every interval, a new process does exactly what a harmless patch's would. So any condition must either read the code or carry the outside state along.
+
+| Way | Sound? | Why it is not built |
+|---|---|---|
+| The patch changes no function that opens a scope, is called in one, or calls one | No | An unchanged function may hand a scope's result to a changed one, which the original's version ignored. And a logger that is inlined into the changed function fails it |
+| That, and the runtime checks that each scope leaves the world, the stack and the registers as it found them | If unchanged scopes leak no more late in a session than early | It rests on an assumption that 0.3.0 did not need, and still fails for an inlined logger |
+| The induction ends at the first step that enters a scope, and not at the first build that has one | Yes | A game that logs does so in its first seconds |
+| One process keeps the outside state, and plays only the steps that enter a scope, each from a world that an interval hands it | If no other step reads an outside global | It needs those worlds streamed in order, and gains nothing for a profiler that runs in every step. It is the next thing to try |
+
+So such a game still plays in one process, but without the original until it departs from the log.
+
+A server can be split. Its queue of decoded inputs lies outside the world, so the original plays beside each interval, and both must put the same inputs and ask for them in the same order.
+Their queues are then equal, whatever they held. But a server's stacks are in its world, and a changed function that has run mostly leaves other dead words there.
+From that step on only values can be compared, which no induction may go by. This was tried on small servers alone.
+
+## Proofs
+
+- The rooms of other seeds begin with the first plays, on workers or with eight cores.
+- A share brings the patch's world as a stone, if the patch has its own or took over long before the bug. Such a proof was played by the command alone, or each share played the session again.
+- A failed fix's play from step 0 is split as far as the induction reaches, by playing those intervals a second time for the check.
+
+## Measured
+
+These are single runs on marks at 15 minutes, on a 32-core machine that others kept at a load of 50 to 130. So the wall times are upper bounds, and the processor times say more.
+
+| Seconds: wall; processor | 0.3.0 | Now |
+|---|--:|--:|
+| Reference room, harmless, 12 cores | 129 to 145 on one | 14.8; 78 |
+| Ashfall, the same | 48 to 71 on one | 6.9; 34 |
+| Brawl, the same | 527 to 589 on one | 22.8; 140 |
+| Reference room, a difference in the window's last step, 4 cores | 3.1; 3.2 | 1.7; 3.6 |
+| The same, early in the window | 2.7; 3.1 | 3.0; 3.8 |
+| Reference room, a later attempt with a new field, 6 cores | 65 to 81 on one | 23; 77 |
+| Ashfall, harmless, with a check from step 0, 8 cores | 29; 29 | 15; 57 |
+
+The ranges for 0.3.0 are a model reviewer's, from another day. A patch that differs early gains nothing, since it plays on from its own world in case it crashes.
+
+`bench/workloads/patch-loop.toml` ran on 100 real one-core workers, with marks about 30,500 steps in (S is 66 s, and G 1.95 s). No verdict was wrong.
+
+| Seconds | Median | Worst | Of | Must |
+|---|--:|--:|--:|--:|
+| A confirmed pass | 7.2 | 9.2 | 11 | 6.7 |
+| A patch that differs | 2.9 | 6.5 | 15 | |
+
+So the must is missed. That run did not keep each piece's times, so the cause is not known. Three things are likely: the past begins only after the window, and finds and probes its workers again;
+each play fetches up to 4 MB of log and its own checkpoint from the same three holders; and the slowest of 34 plays decides.
+
+Set 1 of `bench/verdicts`, with 40 unrelated pairs, gave 0.3.0's verdict, method and first difference in all 279 cases. Its sessions have few checkpoints, and its run with `--press-every` was not finished.
+The generated games now have a checkpoint every 30 steps. Of 132 patches to them, 126 were judged rightly, and six to Lua were `inconclusive`, as many as with 0.3.0. None of 30 generated proofs was wrong.
+
+Each condition was switched off in turn, and `tests/e2e/patch/test_induction.py` or the test of a server's decoder then failed.
+Three of the first tests passed without their guards, and were rewritten.
+
 ## Wrong guesses
 
+- A failed fix's second try was expected to fall from 28 s to 7 s. Ashfall's wrong fix differs in step 1, so nothing of it can be split.
 - The first version let the grafted library play on for three minutes after it had differed, as any patch does in case it crashes. Only the patch's own library can overturn a window, so that play now ends at its first difference.
 - With one core the command still counted two, its least number of jobs. The Dealer then gave it two intervals, which each took twice as long as a worker's.

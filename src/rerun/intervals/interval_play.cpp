@@ -54,7 +54,13 @@ class Walker {
         is_watched_(at_hand.on_parting && !play.has_own_layout()) {}
 
   PlayedSteps run() && {
-    if (!open()) return {};
+    if (!open()) {
+      // A later play then leaves a new one. Another layout's stone may only not suit this patch.
+      if (at_hand_.trail != nullptr && play_.start() == IntervalPlay::STONE &&
+          !play_.has_own_layout())
+        at_hand_.trail->forget(steps_.first);
+      return {};
+    }
     const std::stop_callback on_stop(at_hand_.stop, [this] { patched_->player().kill(); });
     if (watcher_.on_steps) watcher_.on_steps(0);
     bool is_alike = starts_alike();
@@ -101,17 +107,22 @@ class Walker {
   }
 
   std::optional<Snapshot> first_world() {
-    if (play_.start() == IntervalPlay::OWN_ROOM) return snapshot_of({});
+    Stone base;
+    base.set_base_step(steps_.first.number());
+    if (play_.start() == IntervalPlay::OWN_ROOM) {
+      cutter_.emplace(base);
+      return snapshot_of({});
+    }
     if (play_.start() == IntervalPlay::STONE) {
       const Stone& stone = play_.stone();
       if (Step(stone.step()) != steps_.first) return std::nullopt;
-      const std::optional<BareWorld> base =
+      const std::optional<BareWorld> world =
           stone.has_base_step() ? restore_checkpoint(recording_, Step(stone.base_step()))
                                 : open_room();
-      if (!base) return std::nullopt;
-      lay(stone, *base->file);
+      if (!world) return std::nullopt;
+      lay(stone, *world->file);
       cutter_.emplace(stone);
-      return snapshot_of({steps_.first, StateHash{stone.hash()}, base->file});
+      return snapshot_of({steps_.first, StateHash{stone.hash()}, world->file});
     }
     const std::optional<BareWorld> world =
         at_hand_.recorded && at_hand_.recorded->step == steps_.first
@@ -119,14 +130,11 @@ class Walker {
             : restore_checkpoint(recording_, steps_.first);
     if (!world && play_.start() == IntervalPlay::CHECKPOINT) return std::nullopt;
     if (!world) return snapshot_of(catch_up());
-    Stone base;
-    base.set_base_step(steps_.first.number());
     if (has_checkpoint(recording_, steps_.first)) cutter_.emplace(base);
     return snapshot_of(*world);
   }
 
   Snapshot snapshot_of(const BareWorld& world) {
-    if (!world.file) cutter_.emplace(Stone());
     return {.step = world.step,
             .hash = world.hash,
             .world = world.file,

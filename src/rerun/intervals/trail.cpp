@@ -73,7 +73,7 @@ Stone Trail::read(Step step, StateHash hash) const try {
   return {};
 }
 
-// Neither synced nor renamed into place: a partial file fails its hash, and is written again.
+// Neither synced nor renamed into place: a partial file fails its hash.
 void Trail::keep(const Stone& stone) const try {
   if (!can_keep()) return;
   fs::create_directories(folder_);
@@ -83,6 +83,12 @@ void Trail::keep(const Stone& stone) const try {
   trim_folder(folder_, kMostBytes);
 } catch (const std::runtime_error& error) {
   log::debug("trail not cached", "error", error.what());
+}
+
+void Trail::forget(Step step) const {
+  const std::map<Step, StateHash> all = stones();
+  std::error_code gone;
+  if (all.contains(step)) fs::remove(file_of(step, all.at(step)), gone);
 }
 
 StoneCutter::StoneCutter(const Stone& start) : pages_(start.pages().begin(), start.pages().end()) {

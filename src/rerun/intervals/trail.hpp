@@ -26,6 +26,7 @@ class Trail {
   // It is empty if the file is gone or damaged.
   Stone read(Step step, StateHash hash) const;
   void keep(const Stone& stone) const;
+  void forget(Step step) const;
 
  private:
   std::filesystem::path file_of(Step step, StateHash hash) const;
