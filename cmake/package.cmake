@@ -5,7 +5,7 @@ install(FILES packaging/completion.bash DESTINATION share/bash-completion/comple
 install(DIRECTORY docs/ DESTINATION share/doc/tickrec/docs)
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/tickrec)
 install(FILES packaging/nginx.conf packaging/seccomp.json DESTINATION share/doc/tickrec/packaging)
-install(DIRECTORY packaging/monitoring DESTINATION share/doc/tickrec/packaging)
+install(DIRECTORY packaging/kubernetes packaging/monitoring DESTINATION share/doc/tickrec/packaging)
 install(DIRECTORY examples DESTINATION share/doc/tickrec)
 include(cmake/licences.cmake)
 

@@ -128,6 +128,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Showing an old session](showing-old-sessions.md)
 - [Telling an operator only what is known](operator-answers.md)
 - [Name look-ups when a name server is dead](name-look-ups.md)
+- [Running as pods](pods.md)
 
 ## Re-runs and verdicts
 
