@@ -107,3 +107,17 @@ The spike's last re-run ended after 30 s. Two faults of the dealer showed, and w
 
 **What stands in the way.** A heavy piece takes 0.3 to 0.5 s of processor time to open, and beside rooms it has a third of a core, so its world alone costs it over a second. A mark without points plays for G on the best core that is free.
 Drifting rooms' points came after 0.8 s at the median, from a room whose core is full.
+
+## On one computer
+
+These ran on a 32-core AMD EPYC virtual machine that did nothing else. `reference.toml` was cut to 50 s, with empty disks, so its 99% is the worst of 74 presses. The two builds ran in turn.
+
+| F8-to-rerun, ms, in three runs | The must | 0.3.0 | 02a75e36 |
+|---|--:|--:|--:|
+| Ordinary presses, 99% | 500 | 855; 1,070; 819 | 418; **532**; 442 |
+| Their median | | 406; 409; 401 | 396; 399; 391 |
+| In the first 10 s, 99% | 1,500 | 2,940; 1,780; 1,870 | **1,610; 1,690**; 1,420 |
+
+The changes were not timed one by one. We put the first row down to `--full-hash`, which one press in ten has, and which used to play in one piece.
+
+Four workers with two cores each then ran three proofs at once, for four minutes. A person's 120 re-runs beside them took 0.21 s at the median and 0.24 at worst, against 0.18 alone. That was one run.
