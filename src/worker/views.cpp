@@ -182,9 +182,11 @@ std::string Views::answer(const Query& query, const Bench& bench) {
   const std::string build = choose_build(query, trial);
 
   Json common{{"build", build.empty() ? Json() : Json(build)},
-              {"has_library", trial.patched && !trial.patched->empty()},
-              {"has_files", trial.files != nullptr},
               {"ledger_confirmed", described.as_of().confirmed()}};
+  if (!build.empty()) {
+    common["has_library"] = trial.patched && !trial.patched->empty();
+    common["has_files"] = trial.files != nullptr;
+  }
   if (play == report_view && trial.patched)
     trial.workers = rerun::interval_workers(bench.settings, recording(), trial, query.urgency());
   if (play != nullptr) return with_members(play(query, recording(), std::move(trial)), common);
