@@ -122,6 +122,6 @@ It had itself written the changes to `test_monitoring.py`, `test_http_connection
 | Five tests of `EarlyEscape`, `DoesNotStartFromStepsThatPutItOff`, `AVeryHeavyStepGetsMoreTimeToCatchUp…` | Gone, with what they tested | A hash is now always finished, which a new test demands. **That one sets no bound on the time to catch up,** as the last did |
 | `SharedFeedTest.PackingHoldsOnlyAFewObjectsAtATime` | The world is rewritten in two steps, for one | The assertions stand, on that other workload |
 | `test_a_room_that_rewrites_its_world_sends_no_split_points` | Gone. Heavy rooms now send them | A changed promise. **The test in its place bounds no bytes,** and has no sweeping room |
-| `test_nor_is_a_later_entry_of_a_cache` | It demands the obstacle `static_set_up` only with `--from` | The verdict and its step are demanded both ways. **Looser** on how the default finds them |
+| `test_nor_is_a_later_entry_of_a_cache`, `test_a_fix_that_leaves_a_global_otherwise_is_judged_from_step_0` | Each demands the obstacle `static_set_up` only with `--from` | The verdict and its step are demanded both ways. **Looser** on how the default finds them |
 | `Dealing.AFullFleetSplitsNothing` | It counts plays that began, and its rivals have a minute of work | **Looser** alone, since offers may wait. `OffersNeverBeginOnCoresThatStayTaken` makes up for it |
 | `test_a_server_that_calls_parallel_for_links` | An expected failure that gave way to `test_parallel_loops.py` | Stricter, but only from C++ |

@@ -24,9 +24,11 @@ def rerun_with_fix(shop):
 
 
 def test_a_fix_that_leaves_a_global_otherwise_is_judged_from_step_0(shop, rerun_with_fix):
-    report = shop.json(*rerun_with_fix, code=DIFFERS)
-    assert (report["question"], report["first_step"]) == ("session", 0)
-    assert report["first_difference"]["step"] == OVERFLOW
+    # By default the confirmation finds it, and meets no obstacle.
+    for flags in [], ["--from", FIRST]:
+        report = shop.json(*rerun_with_fix, *flags, code=DIFFERS)
+        assert (report["question"], report["first_step"]) == ("session", 0)
+        assert report["first_difference"]["step"] == OVERFLOW
     assert [(one["kind"], one["subject"]) for one in report["obstacles"]] == [
         ("static_set_up", "g_balance")]
 
