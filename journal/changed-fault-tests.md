@@ -111,7 +111,7 @@ Model testers who had not made these changes read them. Those that are not liste
 ## From 93425447 to 31ea5563
 
 A model tester read every test that lost a line. Those that are listed neither here nor above are as strict as before, or stricter.
-It had itself written the changes to `test_monitoring.py`, `test_http_connections.py`, `test_module_loading.py` and `test_engines_answers.py`, which have had no second reader.
+It had itself written the changes to `test_monitoring.py`, `test_http_connections.py`, `test_module_loading.py` and `test_engines_answers.py`. The first two are judged below, and the others have had no second reader.
 
 | Test | Now | Judgement |
 |---|---|---|
@@ -125,3 +125,16 @@ It had itself written the changes to `test_monitoring.py`, `test_http_connection
 | `test_nor_is_a_later_entry_of_a_cache`, `test_a_fix_that_leaves_a_global_otherwise_is_judged_from_step_0` | Each demands the obstacle `static_set_up` only with `--from` | The verdict and its step are demanded both ways. **Looser** on how the default finds them |
 | `Dealing.AFullFleetSplitsNothing` | It counts plays that began, and its rivals have a minute of work | **Looser** alone, since offers may wait. `OffersNeverBeginOnCoresThatStayTaken` makes up for it |
 | `test_a_server_that_calls_parallel_for_links` | An expected failure that gave way to `test_parallel_loops.py` | Stricter, but only from C++ |
+
+## A second reading at 6a17bdee
+
+Another model, which wrote none of these changes, read them. It did not run these tests.
+The two tests of `diverged_marks` and `test_idle_connections_give_way_to_a_new_one` have every assertion of 0.3.0, and are as strict.
+
+| Test | Now | Judgement |
+|---|---|---|
+| `test_nor_is_a_later_entry_of_a_cache` | As above | As strict on the verdict and its step. **Looser:** nothing is demanded of the default report's obstacles |
+| `test_a_fix_that_leaves_a_global_otherwise_is_judged_from_step_0` | It demands the obstacle only with `--from` | **Looser** in the same way. It also demands step 0 in spite of `--from`, which the expected failure after it calls a bug. A fix of that bug must change this test |
+| The fleet's trial | It presses while the backlog is saved, and an unconfirmed search has failed | Stricter. But those presses' look-ups get 1 s, where the others get 0.3. **Its re-runs have no budget, and may all fail.** One search or look-up in a hundred may fail too |
+| `bench/fleet/simulated` | It compares the busiest machines of three classes, where it compared six roles | **Looser.** By the figures of 1,000 machines, a seed may reach 176 packets a second for 82, an ordinary machine 176 for 118, and a keeper 1,038 for 576 |
+| `test_the_nodes_next_room_sends_what_a_killed_pod_has_left` | It sets aside marks that say "was killed". Its first draft expected one mark in all | The draft was wrong, since a kill is promised a mark. As strict on the press. **Looser:** the kill's marks are neither counted nor re-run |
