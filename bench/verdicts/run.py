@@ -227,7 +227,7 @@ def main() -> int:
     work = options.work.resolve() / f"{options.set.stem}-{prefix.name}"
     os.environ["PATH"] = f"{prefix}/bin:{os.environ['PATH']}"
     build_with_tickrec(prefix, work, patches, options.jobs)
-    list(pool.map(lambda session: record(work, *session, options.press_every), SESSIONS))
+    list(pool.map(lambda pair: record(work, pair[0], pair[1], options.press_every), SESSIONS))
     rows = list(pool.map(
         lambda case: try_case(work, case, truths[case.patch.name], options.afresh),
         cases_of(patches, truths, options.unrelated)))
