@@ -159,3 +159,45 @@ The target is to be twice as good as the best peer. These figures are of 0.1.0 o
 | Reaching a marked moment | 0.07 s | 0.99, keyframes every 30 s | Yes |
 | Reaching an unmarked moment | 1.06 s | 0.99, keyframes | **No** |
 | Rooms' logs taken by one core | 4,798 to 7,771 | 1,753 to 2,351, NATS JetStream, which does not sync each write | Yes |
+
+## The fleet of 0.1.0 and 0.2.0
+
+`tickrec-load run bench/workloads/fleet.toml --operations-per-ms 562000`, [on each](../docs/internals/load-driver.md) one-core machine: four reference rooms a machine,
+full disks, 50 older marks a machine, a burst, crashes, lost machines and a partition. Each column is one run with default settings, on different machines. **0.2.0 has not run on 1,000.**
+
+In the run of 0.2.0 every gate held, without part 3 of Tick, and no step was unhashed. The run of 0.1.0 failed Tick and Recovers.
+[An earlier run on 500](fleet-with-placed-reruns.md#500-machines), with busier hosts and gateways, **failed Tick and had a p99 of 7.3 s.** [One on 100](fleet-with-placed-reruns.md#the-full-fleet), with two starved machines, **failed Tick, had 6.9 s and left three steps unhashed.**
+
+| | Target | 500 machines, 5cfa828a | 1,000 machines, f5045b1 of 0.1.0 |
+|---|--:|--:|--:|
+| Presses; re-runs | | 1,707; 4,049 | 3,425; 4,195 |
+| F8-to-rerun, p99 of all presses, s | 2.5 | **4.75** | **5.3** |
+| Its median | | 0.90 | 1.33 |
+| Ordinary presses, p99 | 1.5 | **2.05** | **2.2** |
+| At a fault; in the burst; in the first 10 s | 3 | **4.8; 5.6; 8.0** | **5.0; 5.7; never** |
+| A mark a minute later, p99 | 1.5 | **2.4** | |
+| A re-run's processor time; its time in one piece: medians, s | | 0.93; 1.19 | |
+| Re-runs that were placed beside their room or a holder | 0 | **4** of 1,834 | |
+| Acknowledgement, p99, ms | 100 | **307** | **145** |
+| At a fault; in the first 10 s | 1,000; 2,000 | **2,020; 6,540** | **2,490; never** |
+| The burst, all answered, s | 2 | **2.9** | **2.8** |
+| Presses saved in full and in time, % | 99.9 | 100 | 99.94 |
+| Three copies again, s | 60 | 21 | 46 |
+| Patched re-run: median; p99, s | | 1.8; 6.1 | |
+| Added to a step, p99.9, µs | 500 | 434 | 420 |
+| Steps with over 2 ms added; the worst, ms | | 527 of 17.9 million; 48 | 158 of 35.8 million; 26 |
+| Late steps, the start included, with no control, % | 0.2 | **1.3** | **0.96** |
+| Recording CPU of a room, % | 2 | 1.6 | 1.3 |
+| Recording memory of a room, MB | 60 | **78** | **84** |
+| Bytes written, % of a world every 10 s | 5 | 3.4 | 3.2 |
+| Idle share of a gateway's core, median, % | 67 | **60** | **61** |
+| Part of a second that the host took: median; p99, % | | 1; 38 | Not measured |
+
+G is 0.64 s here. So four pieces on idle cores need at least 0.16 s, and one piece beside four rooms about 1.5 s.
+
+With `churn.toml` on 100 machines (62cb0d57), every press was saved and re-ran. Ordinary presses took 2.5 s at p99, and 3.3 s in the quiet minute. It failed Tick, and its disks were not quite full.
+
+- Ordinary presses on the fleet: A command that is asked on a crowded machine takes seconds to find its mark. And a window whose split points are late plays in one piece
+- The first 10 s, and acknowledgements just after: Every room sends its first checkpoint at once, which [fills a core](young-rooms.md). They [pause for a press](pausing-for-presses.md), but the press needs its own room's
+- Gateways' idle share: It counts what their hosts and the tunnel take. And every machine's worker now [calls each gateway](fleet-with-placed-reruns.md#what-filled-the-gateways)
+- The reference room's presses: The slowest take as long as a window in one piece, which is 0.7 s

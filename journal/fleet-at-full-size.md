@@ -75,3 +75,65 @@ One quiet press waited 22 s in dispatch. A look-up takes 87 ms at the median whe
 ## The second run
 
 **The question.** The look-up no longer syncs its cache's folder, callers turn from workers that are taken, and young presses ask a fourth holder early. Is a mark now found in 0.3 s at 99%, and how far does the burst's tail fall? 1,000 machines are asked for again.
+
+1,000 were refused again. This is one run of 75bc25ef on 500 other machines, where G was 0.67 s. The load was also heavier: the driver now plays its patches with default options, so 159 were confirmed from step 0, on the same workers.
+So the two runs differ by more than the product, and no change's gain is known by itself. **It failed Tick and Recovers.**
+
+- Tick: at least eight machines had a step priced over 3 ms. The two that were read were step 2, on a full core, finishing a hash of 30 MB. [The bounded step](bounded-step.md) brought that: the run before had none over 0.12 ms, and no unhashed step either.
+- Recovers: acknowledgements had a p99 of 137 ms before the faults and 374 after. It is not traced.
+
+| The 99%, or else the figure | The must | 47a5b94c | 75bc25ef |
+|---|--:|--:|--:|
+| The ledger takes changes, s | 30 | 2.3 | 5.9 |
+| Finding a mark, s | 0.3 | **0.61** | **0.77** |
+| A search; `status`, s | 1 | 0.24; 0.67 | 0.26; 0.35 |
+| The busiest gateway's idle share, quiet | 50% | 71% | **33%**, as its host took 45% |
+| Rooms that left a healthy recorder; marks verified a second | 2%; 30 | 0; 49 | 0; 53 |
+| F8-to-rerun of all presses, s: median; 99%; last | ; 2.5 | 0.79; **3.8**; 23.5 | 0.97; **3.5**; 4.7 |
+| Ordinary; at a fault; in the burst; in the first 10 s | 1.5; 3; 3; 3 | **1.85; 5.2; 4.9; 4.0** | **1.92; 4.4; 3.8; 3.9** |
+| Acknowledgement, s: the same | 0.3; 1; 1; 2 | 0.20; **2.2**; 0.57; **2.9** | **0.44; 1.6; 1.3; 3.0** |
+| A confirmed pass, beside the presses: median; 99% | | | 6.9; 24 |
+
+| Presses, ms | Median | 90% | 99% | Last | Longest phase of the slowest tenth, in |
+|---|--:|--:|--:|--:|--:|
+| **all: 1707** | 968 | 2230 | 3510 | 4700 | |
+| save | 56 | 169 | 1490 | 3490 | 25 |
+| command | 20 | 51 | 175 | 674 | 0 |
+| find | 109 | 255 | 767 | 2550 | 8 |
+| dispatch | 58 | 471 | 1360 | 2760 | 54 |
+| restore | 186 | 402 | 798 | 1770 | 7 |
+| catch_up | 0 | 44 | 133 | 267 | 0 |
+| play | 396 | 759 | 1470 | 2270 | 77 |
+| rest | 12 | 28 | 68 | 385 | 0 |
+| **in_burst: 221** | 2280 | 3080 | 3830 | 4700 | |
+| save | 72 | 262 | 1300 | 1600 | 3 |
+| command | 45 | 121 | 276 | 571 | 0 |
+| find | 240 | 555 | 1160 | 1370 | 1 |
+| dispatch | 308 | 1230 | 2010 | 2760 | 9 |
+| restore | 304 | 601 | 1270 | 1770 | 0 |
+| catch_up | 5 | 85 | 185 | 267 | 0 |
+| play | 796 | 1380 | 1930 | 2270 | 10 |
+| rest | 20 | 46 | 151 | 385 | 0 |
+| **ordinary: 1404** | 909 | 1320 | 1920 | 3980 | |
+| save | 54 | 116 | 450 | 1220 | 13 |
+| command | 19 | 40 | 123 | 674 | 1 |
+| find | 99 | 186 | 434 | 2550 | 10 |
+| dispatch | 48 | 311 | 689 | 1650 | 24 |
+| restore | 174 | 365 | 606 | 932 | 17 |
+| catch_up | 0 | 42 | 97 | 207 | 0 |
+| play | 380 | 607 | 844 | 1360 | 76 |
+| rest | 12 | 23 | 42 | 183 | 0 |
+
+| Cores, % | games | driver | uplinks | recorder | gateway | worker | plays | others | interrupts | stolen | disk | idle | Packets a second: median; 99% | MB sent a second | Connections |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| events, gateway m498 | 0 | 2 | 0 | 2 | 11 | 0 | 0 | 11 | 3 | 48 | 0 | 26 | 290; 1500 | 0.1; 0.6 | 353; 507 |
+| events, with rooms | 36 | 6 | 3 | 3 | 0 | 0 | 0 | 8 | 2 | 2 | 0 | 40 | 202; 822 | 0.3; 7.5 | 154; 256 |
+| events, without rooms | 0 | 2 | 0 | 2 | 0 | 1 | 34 | 11 | 2 | 4 | 0 | 43 | 275; 1350 | 0.0; 5.1 | 268; 393 |
+| quiet, gateway m498 | 0 | 2 | 0 | 2 | 8 | 0 | 0 | 9 | 2 | 45 | 0 | 33 | 246; 373 | 0.1; 0.3 | 221; 518 |
+| quiet, with rooms | 36 | 6 | 2 | 2 | 0 | 0 | 0 | 7 | 2 | 2 | 0 | 42 | 186; 530 | 0.3; 5.2 | 133; 248 |
+| quiet, without rooms | 0 | 2 | 0 | 2 | 0 | 1 | 28 | 10 | 2 | 4 | 0 | 50 | 256; 882 | 0.0; 4.2 | 250; 342 |
+| start, with rooms | 39 | 5 | 9 | 5 | 0 | 3 | 2 | 8 | 2 | 4 | 0 | 22 | 234; 1150 | 0.3; 4.2 | 94; 189 |
+
+**The answers.** Taking the syncs out of the look-up gained nothing that this run can show, so that guess was wrong. The burst's tail in dispatch fell from 3.4 s to 2.0, but its median did not.
+**What stands in the way.** Machines with rooms are 40% idle, and a re-run takes 0.97 s of processor time. So the burst's 250 need about 1.2 s of every idle core, after 0.3 s of saving and finding, and they took 2.3 s at the median.
+The first 10 s are decided by saving, which takes 3 s for a tenth of the presses.
