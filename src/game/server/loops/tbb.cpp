@@ -182,9 +182,11 @@ void* aligned(size_t alignment, size_t bytes) {
 }  // namespace
 
 // It defines the function of tbb::detail::r1 whose mangled name ends so.
+// NOLINTBEGIN(bugprone-macro-parentheses): a declaration cannot have them.
 #define ENTRY(mangled, declaration)                           \
   [[gnu::weak]] declaration asm("_ZN3tbb6detail2r1" mangled); \
   declaration
+// NOLINTEND(bugprone-macro-parentheses)
 
 // ---- Tasks ----
 
