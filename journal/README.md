@@ -27,6 +27,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Starting a thousand machines together](fleet-start.md)
 - [A flood of marks in a large fleet](flood-of-marks.md)
 - [Finding a mark on real machines](finding-on-real-machines.md)
+- [Tracing a press on real machines](tracing-a-press.md)
 
 ## Capture
 

@@ -72,6 +72,8 @@ A third was found by reading: the audit's `clients` would have surveyed the flee
 **Why the last were last.** No machine in the middle is full: seeds look like any other machine, and a gateway has 300 packets a second where 0.3.0's had 4,800 among 1,000. The slowest presses are the burst's, which wait for a worker and then share its core.
 One quiet press waited 22 s in dispatch. A look-up takes 87 ms at the median where its round trips need about 35, and twice as long in the burst.
 
+A run on 100 machines just before, at f33cefe4, had a median of 0.97 s and a p99 of 3.08, and failed Tick and Recovers. Its hosts took 6% of each core.
+
 ## The second run
 
 **The question.** The look-up no longer syncs its cache's folder, callers turn from workers that are taken, and young presses ask a fourth holder early. Is a mark now found in 0.3 s at 99%, and how far does the burst's tail fall? 1,000 machines are asked for again.

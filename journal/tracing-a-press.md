@@ -1,0 +1,4 @@
+# Tracing a press on real machines
+
+**The question.** [On 500 machines](fleet-at-full-size.md) the burst took 2.3 s at the median, where its processor time needs about 1.3, and two guesses about the look-up were wrong.
+Which calls does a press wait for, and what do the cores do meanwhile? Above 256 machines a first packet to a peer is dear, so 300 are the fewest that can say. The build notes the time of every call and connection, and some machines run `perf`.
