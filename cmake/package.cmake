@@ -14,6 +14,8 @@ set(CPACK_PACKAGE_CONTACT "tickrec maintainers")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Records game rooms and re-runs any moment exactly")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+# It is loaded only when it is needed, so the line above does not find it.
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "libcurl4 (>= 7.87), ca-certificates")
 # The libraries are those that tickrec::client links.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS
   "cmake, g++, gdb, liblz4-dev, libprotobuf-dev, libssl-dev, libzstd-dev")

@@ -1,1 +1,1 @@
-tickrec_library(http LINKS tickrec_protocol TEST_LINKS tickrec_sim)
+tickrec_library(http LINKS tickrec_http_client tickrec_protocol TEST_LINKS tickrec_sim)

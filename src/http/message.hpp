@@ -9,11 +9,10 @@
 
 #include "base/bytes.hpp"
 #include "base/error.hpp"
+#include "http/client/client.hpp"
 #include "protocol/access.hpp"
 
 namespace tickrec::http {
-
-using Fields = std::map<std::string, std::string>;
 
 // What a URL names, with its escapes undone.
 struct Target {
