@@ -77,6 +77,7 @@ os::Task<Dealt> Dealer::run() {
   for (;;) {
     for (size_t play = 0; play < seats_.size() && !whole_play_; ++play) read_news(play);
     if (whole_play_ || course_.is_complete() || is_refused_) break;
+    if (job_.is_wanted && !job_.is_wanted()) break;
     if (job_.on_progress) job_.on_progress(steps_done());
     has_tried_all_ = false;
     if (std::optional<Table> covered = cover_all()) improve(*covered);
@@ -131,6 +132,7 @@ void Dealer::read_news(size_t play) {
   for (protocol::PlayedSegment& played : segments)
     course_.finish(place++, {std::move(played), play, hand.first()});
   if (!hand.ending()) {
+    if (job_.on_news && !hand.news().empty()) job_.on_news(hand.news());
     if (waits_too_long_for_its_start(seat)) note_lost_start(hand.first());
     if (hand.is_starved()) scout_.note_share(hand.worker().address(), hand.share());
     last_response_ = std::max(last_response_, host_.loop.now() - hand.silence());

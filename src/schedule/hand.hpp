@@ -62,6 +62,7 @@ class Hand {
   std::optional<Ending>& ending() { return ending_; }
   const std::optional<Ending>& ending() const { return ending_; }
 
+  const Bytes& news() const { return progress_.news(); }
   uint64_t steps() const { return progress_.steps(); }
   // These are in seconds of processor time: of all, and of its steps alone.
   double cpu() const;

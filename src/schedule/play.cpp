@@ -24,6 +24,11 @@ void Play::finish(protocol::PlayedSegment segment) {
   changed_.notify();
 }
 
+void Play::tell(Bytes news) {
+  const std::scoped_lock lock(telling_);
+  news_ = std::move(news);
+}
+
 void Play::set_meter(std::function<Usage()> meter) {
   read_meter();
   meter_ = std::move(meter);
@@ -66,6 +71,8 @@ Progress Play::progress(size_t left_out) {
   if (cpu_) progress.set_cpu_us(*cpu_ / 1us);
   progress.set_denied_us(denied_ / 1us);
   progress.set_opening_cpu_us(opened_ ? opening_cpu_ / 1us : progress.cpu_us());
+  const std::scoped_lock lock(telling_);
+  progress.set_news(news_);
   return progress;
 }
 

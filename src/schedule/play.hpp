@@ -2,9 +2,11 @@
 
 #include <atomic>
 #include <functional>
+#include <mutex>
 #include <optional>
 #include <vector>
 
+#include "base/bytes.hpp"
 #include "os/signal.hpp"
 #include "protocol/worker.pb.h"
 
@@ -25,6 +27,9 @@ class Play {
   };
   // How to read that for all its processes. Null keeps the last reading.
   void set_meter(std::function<Usage()> meter);
+
+  // Progress::news. Any thread may call it.
+  void tell(Bytes news);
 
   std::atomic<bool> has_gone = false;  // Nobody waits for it any more.
   // Set while cancelling it would block the loop. It must then end by itself.
@@ -54,6 +59,8 @@ class Play {
   os::Duration ready_for_{};
   bool uses_core_ = true;
   os::Signal changed_;
+  std::mutex telling_;  // For the next.
+  Bytes news_;
 };
 
 }  // namespace tickrec::schedule

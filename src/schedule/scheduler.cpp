@@ -104,8 +104,11 @@ os::Task<Dealt> Scheduler::deal(const Query& query, Job job, WorkerChoice choice
   co_return co_await dealer.run();
 }
 
-os::Task<Scheduler::Answer> Scheduler::ask(const Query& query, WorkerChoice choice) {
-  Dealt dealt = co_await deal(query, in_one_piece(query), std::move(choice));
+os::Task<Scheduler::Answer> Scheduler::ask(const Query& query, WorkerChoice choice,
+                                           std::function<void(const Bytes&)> on_news) {
+  Job job = in_one_piece(query);
+  job.on_news = std::move(on_news);
+  Dealt dealt = co_await deal(query, std::move(job), std::move(choice));
   if (!dealt.whole) fail(Cause::kUnavailable, "a worker gave no answer");
   const auto tries = std::ranges::count(dealt.plays, false, &Played::was_withdrawn_unbegun);
   co_return Answer{*std::move(dealt.whole), dealt.plays[dealt.whole_play].worker,

@@ -64,6 +64,11 @@ struct Job {
   std::function<os::Task<std::vector<size_t>>()> later_starts;
   // If it is set, it is told now and then about how many steps are done. It may throw.
   std::function<void(uint64_t steps)> on_progress;
+  // If it is set, it is told of each play's Progress::news, whether or not that has changed.
+  std::function<void(const Bytes&)> on_news;
+  // If it is set, it is asked now and then. Once it says no, the plays are withdrawn, and the job
+  // fails.
+  std::function<bool()> is_wanted;
 };
 
 // A play that some worker took on.
@@ -112,7 +117,8 @@ class Scheduler {
     unsigned tries = 0;  // Above 1, some of the work may have been done twice.
   };
   // The same for a query that cannot be split.
-  os::Task<Answer> ask(const protocol::Query& query, WorkerChoice choice);
+  os::Task<Answer> ask(const protocol::Query& query, WorkerChoice choice,
+                       std::function<void(const Bytes&)> on_news = nullptr);
 
  private:
   friend class Scout;

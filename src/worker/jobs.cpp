@@ -95,7 +95,7 @@ os::Task<> Jobs::run(Job job, schedule::Urgency urgency, schedule::Play& play) {
 }
 
 void Jobs::work(const Job& job, const std::vector<os::Address>& addresses,
-                const std::stop_token& cancelled, const schedule::Play& play) const {
+                const std::stop_token& cancelled, schedule::Play& play) const {
   os::RealHost real(settings_.credentials);
   protocol::Gateways gateways(real.host(), addresses);
   protocol::Settings settings = settings_;
@@ -115,7 +115,7 @@ void Jobs::work(const Job& job, const std::vector<os::Address>& addresses,
   keep_within_bounds({}, {});
   rerun::Cluster cluster{real, gateways, directory};
   if (!is_disk_hung()) cluster.cache.emplace(cache_folder());
-  job({cluster, settings, keep_within_bounds});
+  job({cluster, settings, keep_within_bounds, std::bind_front(&schedule::Play::tell, &play)});
 }
 
 }  // namespace tickrec::worker

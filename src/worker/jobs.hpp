@@ -17,6 +17,7 @@ struct Bench {
   rerun::Cluster cluster;
   const protocol::Settings& settings;
   rerun::Progress progress;  // Throws once the job is cancelled, given up, or has run too long.
+  std::function<void(Bytes)> tell;  // As Play::tell().
 };
 
 // Runs re-runs, which block, beside the worker's loop: each at its priority.
@@ -46,7 +47,7 @@ class Jobs {
 
  private:
   void work(const Job& job, const std::vector<os::Address>& addresses,
-            const std::stop_token& cancelled, const schedule::Play& play) const;
+            const std::stop_token& cancelled, schedule::Play& play) const;
   std::filesystem::path cache_folder() const;
   // `failure` is null if the job succeeded.
   void note_end(const Error* failure);
