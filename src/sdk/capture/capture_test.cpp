@@ -133,6 +133,25 @@ TEST(Capture, ScatteredWritesSoonCostLessThanHalfOfTheirPages) {
   EXPECT_LE(least, kWrites * kPageBytes / 2);
 }
 
+TEST(Capture, AHeavyRoomsFirstStepReadsNoWholePages) {
+  constexpr size_t kWrites = 300;
+  Captured room(2000, Tracking::kMarks);
+  const uint64_t before = bytes_processed;
+  const std::optional<StateHash> at_once = room.run([&] { room.writer.scatter(kWrites); });
+  const std::optional<StateHash> hash = at_once ? at_once : room.capture.settle();
+  EXPECT_LE(bytes_processed - before, kWrites * kPageBytes * 2 / 3);
+  EXPECT_EQ(hash, room.truth());
+}
+
+// Its first sums are given up at some step, and made again.
+TEST(Capture, ARoomThatTurnsHeavyAtAnyAgeKeepsItsHashes) {
+  for (int light_steps = 60; light_steps < 68; ++light_steps) {
+    Captured room(2000, Tracking::kMarks);
+    for (int step = 0; step < light_steps + 20; ++step)
+      room.check([&] { room.writer.scatter(step < light_steps ? 5 : 300); });
+  }
+}
+
 TEST(PageHashes, PagesThatEveryStepWritesDoNotStarveTheRest) {
   constexpr size_t kPages = 80 * kBlockPages;
   const ScratchWorld world(kPages * kPageBytes);

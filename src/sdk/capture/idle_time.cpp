@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <fstream>
 #include <utility>
 
 namespace tickrec::capture {
@@ -18,11 +19,18 @@ constexpr Duration kDearHurry = std::chrono::microseconds(1000);
 constexpr uint32_t kFirstWait = 64;
 constexpr uint32_t kLongestWait = 1024;
 
+// One busy neighbour makes a thread wait as long as it runs, which still leaves time for a scan.
+constexpr double kMostWaitsAtStart = 1.25;
+
 constexpr uint64_t kStepsPerUse = 16;
 // The rest is for the uplink and for uneven steps, since a group that reaches its quota is stopped.
 constexpr double kMostOfQuota = 2.0 / 3;
 
 }  // namespace
+
+IdleTime::IdleTime(Pace pace) : pace_(pace) {
+  if (pace.waits_at_start > kMostWaitsAtStart) note_full();
+}
 
 void IdleTime::note_step(bool was_short, Duration hurried) {
   ++steps_;
@@ -52,6 +60,13 @@ void IdleTime::note_use(Duration used, Clock::time_point now) {
   const Duration allowed = now - std::exchange(used_by_, now);
   const Duration spent = used - std::exchange(used_, used);
   if (!is_first && spent > kMostOfQuota * pace_.quota_cores * allowed) note_full();
+}
+
+double waits_of_thread() {
+  double ran_ns = 0;
+  double waited_ns = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> ran_ns >> waited_ns;
+  return ran_ns > 0 ? waited_ns / ran_ns : 0;
 }
 
 }  // namespace tickrec::capture

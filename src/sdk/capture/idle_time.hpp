@@ -15,13 +15,16 @@ namespace tickrec::capture {
 //
 // A core is full once hashes are often unfinished as the next step begins, or the room uses most of
 // its container's quota. The cheaper way hides both signs, so the room later tries the other again.
+// A room that had to wait for its core as it started takes it to be full from its first step.
 class IdleTime {
  public:
   struct Pace {
     Duration period = std::chrono::microseconds(33'333);
     double quota_cores = std::numeric_limits<double>::infinity();
+    // How long the room's start waited for a processor, as a multiple of how long it ran.
+    double waits_at_start = 0;
   };
-  explicit IdleTime(Pace pace) : pace_(pace) {}
+  explicit IdleTime(Pace pace);
 
   const Pace& pace() const { return pace_; }
   bool is_there() const { return steps_to_wait_ == 0; }
@@ -52,5 +55,8 @@ class IdleTime {
   Duration used_{};
   Clock::time_point used_by_;
 };
+
+// Pace::waits_at_start for this thread, from its beginning. Zero if the kernel does not say.
+double waits_of_thread();
 
 }  // namespace tickrec::capture

@@ -33,6 +33,12 @@ TEST(IdleTime, TwoStepsThatEachFinishAScanAreAFullCore) {
   EXPECT_FALSE(idle.is_there());
 }
 
+TEST(IdleTime, AStartAmongSeveralOthersIsAFullCore) {
+  EXPECT_TRUE(IdleTime({.waits_at_start = 1}).is_there());
+  IdleTime idle({.waits_at_start = 3});
+  EXPECT_EQ(steps_until_next_try(idle), 64);
+}
+
 TEST(IdleTime, VainTriesGrowRarerAndOneThatLastsForgivesThem) {
   IdleTime idle({});
   for (const int wait : {64, 128, 256, 512, 1024, 1024}) {

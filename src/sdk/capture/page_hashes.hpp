@@ -25,6 +25,10 @@ class PageHashes {
              std::function<void(Step)> on_scanned);
   ~PageHashes();
 
+  // Before the first refresh(), which then makes every page's QuarterSums. So a heavy room's first
+  // steps read no more than its later ones. They are given up unless those steps profit by them.
+  void start_with_sums();
+
   size_t pages() const { return hashes_.size(); }
   size_t blocks() const { return blocks_.size(); }
   size_t stale_pages() const { return stale_pages_; }
@@ -113,7 +117,9 @@ class PageHashes {
   QuarterSums sums_;
   // Whether the last step wrote few quarters of its pages. Otherwise a scan is faster without sums.
   std::atomic<bool> sums_pay_ = false;
-  Errand covering_;  // Has sums_ cover the world.
+  std::atomic<bool> sums_have_paid_ = false;
+  uint32_t steps_left_to_pay_ = 0;
+  Errand covering_;  // Has sums_ cover the world, or release what they started with.
   std::vector<std::jthread> scanners_;
 };
 

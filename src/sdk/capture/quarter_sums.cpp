@@ -36,6 +36,11 @@ void QuarterSums::cover(size_t pages) {
   covered_pages_ = std::max<size_t>(covered_pages_, pages);
 }
 
+void QuarterSums::release() {
+  TICKREC_ASSERT(covered_pages_ == 0);
+  madvise(sums_.bytes().data(), sums_.bytes().size(), MADV_DONTNEED);
+}
+
 void QuarterSums::forget(WrittenPage written) {
   if (written.page < covered_pages_)
     set_known(written.page, known(written.page) & ~written.quarters);

@@ -23,6 +23,9 @@ class QuarterSums {
   // must not wait leaves this call to another.
   void cover(size_t pages);
   size_t covered_pages() const { return covered_pages_; }
+  // Covers no page from now on. Its memory stays until release(), which may wait as cover() does.
+  void uncover() { covered_pages_ = 0; }
+  void release();
 
   // Every write must be reported by one of these two before its page is hashed again.
   void forget(WrittenPage written);

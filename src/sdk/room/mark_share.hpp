@@ -22,6 +22,8 @@ class MarkShare {
   }
 
   double looks() const { return looks_; }
+  // Whether any look in the room's life has.
+  bool has_found_marks() const { return usual_ > 0; }
   // What this step's looks suggest, however few they are.
   double suspected() const { return sum_ / looks_; }
   // What it is safe to act on.
