@@ -8,7 +8,7 @@ Rooms of 40 MB that live 5 s collapsed at 25 a second: 4 of 42 presses were save
 |---|---|---|
 | Its streams did not flow in 1 s | Packed its base, which takes about 130 ms | Only a recorder that fails or falls behind counts, for the first 10 s |
 | It had been over for 2 s | Packed, and wrote that to the disk | It waits for its trial, if its recorders have the log |
-| Its trial took 8 s | Packed, and sent three copies | A trial that cannot begin in 1 s is put off, if the build has worked there |
+| Its trial took 8 s | Packed, and sent three copies | A trial that could not begin in 1 s was put off, until [that proved unsafe](#no-trial-is-put-off) |
 | It ended while its keys waited for idle time | Sent three copies. That was every room of a first batch | It stops packing, and has its recipe tried |
 | A press had waited 1 s | Copied its spool to the disk and synced it, at the press's priority. On 100 real machines, eleven of the first twelve slow presses did | 5 s, unless a recorder is in trouble |
 
@@ -56,3 +56,13 @@ Of the 17 presses that came during those 10 s of loading, 9 had no answer in tim
 
 On those machines, the six slow presses that had to replace a holder took 0.5 to 2.2 s, and five of them came in a burst. The replacement needs the base, which costs its core about 0.2 s whether it makes or receives it, and that core has under half to spare.
 Only a spare that has the base beforehand would be much quicker. That is a third more bytes for every room, and was not built.
+
+## No trial is put off
+
+Putting a trial off lost an unmarked short session under default settings, if its game made another world than the same build had for another session. So it is gone.
+
+| Option | Outcome |
+|---|---|
+| Send the base after a second in line | That is the loop of the first table |
+| Leave the session to the machine's sender, by its rescue files | It frees the memory. But the sender packs and sends, which costs four times a trial, and the room would close as unsaved |
+| **Wait in line while the recorder answers, and give trials a recorder's priority** | Chosen. A waiting uplink keeps its world, so the line must move as fast as bases would. It has at most 256 rooms, and the next one sends its base |

@@ -14,8 +14,11 @@ using format::Piece;
 
 // The recipe follows from the log's first run, which takes up to 1.5 s to fill.
 constexpr os::Duration kTimeForRecipe = 3s;
-// A worker takes a tenth of a second for each, and the rooms of a crowd stand in line.
-constexpr os::Duration kTimeForTrial = 8s;
+// A worker takes a tenth of a second for each, and up to 256 rooms stand in line. A room that gave
+// up on a recorder that answers would only add to the overload.
+constexpr os::Duration kTimeForTrial = 2min;
+constexpr os::Duration kPatienceForTrial = 4s;
+constexpr os::Duration kTimeForWarning = 8s;
 // An ended room whose recorders do not have its log by then goes to the disk, which takes the base.
 constexpr os::Duration kTimeToEnd = 2s;
 
@@ -24,12 +27,15 @@ bool is_first_base(const Entry& entry) {
 }
 
 // A waypoint or a second base would name the first one's keys.
-bool is_young(const LiveSession& session, const History& history) {
+bool has_few_steps(const LiveSession& session, const History& history) {
   const uint64_t seconds =
       std::min<uint64_t>({protocol::kYouth / 1s, session.options.waypoint_interval_s,
                           session.options.base_interval_s / 2});
-  return session.now() < session.opened + protocol::kYouth &&
-         !history.has_logged(Step(session.steps_in(seconds)));
+  return !history.has_logged(Step(session.steps_in(seconds)));
+}
+
+bool is_young(const LiveSession& session, const History& history) {
+  return session.now() < session.opened + protocol::kYouth && has_few_steps(session, history);
 }
 
 // A usual world compresses 2:1.
@@ -37,6 +43,20 @@ bool may_do_without_base(const LiveSession& session, const History& history,
                          const protocol::ObjectSender& object_sender) {
   return format::may_be_only_a_recipe(session.info) && is_young(session, history) &&
          object_sender.would_have_made(session.info, session.info.world_bytes() / 2);
+}
+
+os::Task<protocol::Remake::Reply> fail_once_silent(os::Host& host, os::Address recorder) {
+  co_await protocol::until_silent(host, recorder, kPatienceForTrial);
+  fail(Cause::kUnavailable, "{} is silent", recorder);
+}
+
+os::Task<protocol::Remake::Reply> call_while_alive(os::Host& host, os::Address recorder,
+                                                   protocol::Remake trial) {
+  os::Group<int, protocol::Remake::Reply> race(host.loop);
+  race.add(0, protocol::call(host, recorder, trial, kTimeForTrial));
+  race.add(1, fail_once_silent(host, recorder));
+  auto first = co_await race.next();
+  co_return *first.value().outcome;
 }
 
 }  // namespace
@@ -125,7 +145,9 @@ os::Task<> FirstBase::run() {
         are_rooms_short_ && session_.now() < session_.opened + protocol::kShortLife;
     const bool may_stay_away = !session_.recipe.is_pressed && (session_.ended || may_end_soon);
     if (has_ended_unmarked() && is_proven()) co_return;
-    if (!is_young(session_, history_) || (session_.ended && !may_stay_away)) break;
+    if (session_.ended ? !may_stay_away || !has_few_steps(session_, history_)
+                       : !is_young(session_, history_))
+      break;
     if (!may_stay_away) session_.put_off_first_base(false);
     if (may_stay_away) {
       if (!std::exchange(is_proving, true)) tasks_.spawn(prove());
@@ -134,8 +156,9 @@ os::Task<> FirstBase::run() {
     } else if (has_build_ && session_.recipe.is_pressed) {
       if (!std::exchange(has_warned, true)) tasks_.spawn(warn_of_press());
     }
-    co_await history_.grew().wait_until(session_.opened +
-                                        (may_end_soon ? protocol::kShortLife : protocol::kYouth));
+    const os::Time grown_up =
+        session_.opened + (may_end_soon ? protocol::kShortLife : protocol::kYouth);
+    co_await history_.grew().wait_until(has_ended_unmarked() ? os::kNever : grown_up);
   }
   offer();
 }
@@ -146,7 +169,7 @@ os::Task<> FirstBase::prove() {
   const bool is_elsewhere = recorder_.machine() != session_.options.machine;
   const os::Time deadline = session_.now() + kTimeForRecipe;
   while (!is_proven()) {
-    if (has_recipe_ && is_elsewhere && needs_trial() && recipe.trial.expired()) {
+    if (has_recipe_ && is_elsewhere && !recipe.has_worked && recipe.trial.expired()) {
       const auto trial = std::make_shared<bool>();
       recipe.trial = trial;
       has_worked_here_ = co_await have_recipe_tried(false);
@@ -155,7 +178,7 @@ os::Task<> FirstBase::prove() {
       has_worked_here_ = co_await have_recipe_tried(true);
       if (!has_worked_here_) break;
     } else if (!recipe.trial.expired()) {
-      co_await history_.grew().wait_for(kTimeForTrial);
+      co_await history_.grew().wait_for(kPatienceForTrial);
     } else if (session_.now() < deadline) {
       co_await history_.grew().wait_until(deadline);
     } else {
@@ -170,7 +193,7 @@ os::Task<bool> FirstBase::have_recipe_tried(bool build_will_do) {
   *request.mutable_session() = session_.info;
   request.set_session_key(session_.key());
   request.set_build_will_do(build_will_do);
-  auto trial = protocol::call(session_.host, recorder_.address(), request, kTimeForTrial);
+  auto trial = call_while_alive(session_.host, recorder_.address(), std::move(request));
   os::Outcome<protocol::Remake::Reply> reply = co_await os::attempt(std::move(trial));
   if (!reply) {
     log::debug("the recipe was not tried", "recorder", recorder_.address(), "why",
@@ -181,8 +204,7 @@ os::Task<bool> FirstBase::have_recipe_tried(bool build_will_do) {
     object_sender_.note_failed_recipe();
     co_return false;
   }
-  if (!build_will_do)
-    (reply->is_put_off() ? session_.recipe.is_excused : session_.recipe.has_worked) = true;
+  if (!build_will_do) session_.recipe.has_worked = true;
   co_return true;
 }
 
@@ -192,7 +214,7 @@ os::Task<> FirstBase::warn_of_press() {
   *request.mutable_session() = session_.info;
   request.set_is_awaited(true);
   request.set_gets_ready(true);
-  co_await object_sender_.remake(recorder_.address(), std::move(request), kTimeForTrial);
+  co_await object_sender_.remake(recorder_.address(), std::move(request), kTimeForWarning);
 }
 
 // Whatever comes of it, the stream then sends what is still missing, unless the recipe will do.

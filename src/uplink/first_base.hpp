@@ -11,9 +11,9 @@ namespace tickrec::uplink {
 // The recorder gets the recipe and the log meanwhile, and makes the base's keys in its idle time.
 //
 // A base waits for anything else only while its recipe is being tried, or has worked: for this
-// session on another machine, and for this build on the recorder's own. Only a recorder that has no
-// time for the first may go by the second, since to send the base would cost more still (rule 39).
-// Holds never depend on it.
+// session on another machine, and for this build on the recorder's own. An ended room keeps its
+// world for as long as its trial stands in line, since to send it would cost more (rule 39). Holds
+// never depend on it.
 class FirstBase {
  public:
   // It notifies history.grew() whenever its answers may have changed.
@@ -33,8 +33,7 @@ class FirstBase {
  private:
   enum class State : uint8_t { kUnheard, kWithheld, kOffered };
 
-  bool needs_trial() const { return !session_.recipe.has_worked && !session_.recipe.is_excused; }
-  bool is_proven() const { return has_worked_here_ && !needs_trial(); }
+  bool is_proven() const { return has_worked_here_ && session_.recipe.has_worked; }
   bool has_ended_unmarked() const { return session_.ended && !session_.recipe.is_pressed; }
   void add_recipe();
   void offer();

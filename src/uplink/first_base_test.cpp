@@ -400,7 +400,7 @@ TEST(FirstBase, IsNotSentForARoomThatEndsWhileItsKeysWaitForIdleTime) {
     EXPECT_EQ(rig.steps_to_rerun(recorder), rig.room.step().number() + 1);
 }
 
-TEST(FirstBase, IsNotSentToBusyRecordersThatKnowItsBuild) {
+TEST(FirstBase, WaitsForBusyRecordersToTryItsRecipeAndIsSentOnlyIfThatFails) {
   for (const Recipe recipe : {Recipe::kRepeats, Recipe::kDiffers}) {
     YoungRoom rig(recipe);
     rig.let_other_rooms_end_young();
@@ -415,14 +415,29 @@ TEST(FirstBase, IsNotSentToBusyRecordersThatKnowItsBuild) {
     rig.start_uplink();
     rig.play(3s);
     EXPECT_TRUE(rig.end());
-    EXPECT_EQ(rig.room.checkpoints_packed, 0);
+    EXPECT_EQ(rig.room.checkpoints_packed > 0, recipe == Recipe::kDiffers);
 
     for (FakeWorker* worker : rig.workers) worker->time_for_call = {};
-    EXPECT_FALSE(rig.lists_steps("r0:1"));
     rig.universe.run_for(30s);
-    for (const os::Address& recorder : rig.options.recorders)
-      EXPECT_EQ(rig.lists_steps(recorder), recipe == Recipe::kRepeats);
+    for (const os::Address& recorder : rig.options.recorders) {
+      EXPECT_EQ(rig.steps_to_rerun(recorder), rig.room.step().number() + 1);
+      EXPECT_TRUE(rig.lists_steps(recorder));
+    }
   }
+}
+
+TEST(FirstBase, IsSentIfTheRecorderThatTriesItsRecipeFreezes) {
+  YoungRoom rig(Recipe::kDiffers);
+  rig.let_other_rooms_end_young();
+  for (FakeWorker* worker : rig.workers) worker->time_for_call = 9s;
+  rig.start_uplink();
+  rig.play(2s);
+  rig.room.end(shared_memory::RoomState::Phase::kExited);
+  rig.universe.run_for(3s);
+  ASSERT_EQ(rig.room.checkpoints_packed, 0);
+  for (auto& [address, process] : rig.recorders) process.pause();
+  rig.universe.run_for(40s);
+  EXPECT_GT(rig.room.checkpoints_packed, 0);
 }
 
 TEST(FirstBase, IsSentAtTheEndUnlessItsRecipeHasWorked) {

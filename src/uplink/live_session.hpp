@@ -26,7 +26,6 @@ struct LiveSession {
   struct Recipe {
     bool is_pressed = false;       // A mark needs the first base anyway.
     bool has_worked = false;       // On another machine.
-    bool is_excused = false;       // That one was too busy to try it, but knows the build.
     std::weak_ptr<bool> trial;     // While a recorder is finding that out.
     bool is_base_needed = false;   // For a mark, a recorder or the disk.
     bool is_base_put_off = false;  // It is not even being packed.

@@ -67,10 +67,14 @@ os::Task<> Worker::keep_measuring() {
 
 // An acknowledgement that waits for a world must wait no longer than it would for its room. Any
 // lower than its usual priority, a worker on a full core takes a second even to hear that it is
-// awaited (journal/recipes.md).
+// awaited (journal/recipes.md). A trial stands for a base that a recorder would otherwise take, and
+// its room's uplink keeps a whole world until it is over.
 void Worker::set_priority() {
   constexpr int kNicenessOfPress = 2;  // As its uplink has.
-  const int wanted = world_maker_.is_awaited() ? kNicenessOfPress : kNicenessOfSpareTime;
+  const protocol::MakeChunks::Urgency urgency = world_maker_.urgency();
+  const int wanted = urgency == protocol::MakeChunks::AWAITED ? kNicenessOfPress
+                     : urgency == protocol::MakeChunks::USUAL ? kNicenessBesideSteps
+                                                              : kNicenessOfSpareTime;
   if (wanted != niceness_ && set_session_niceness(wanted)) niceness_ = wanted;
 }
 

@@ -75,14 +75,15 @@ struct WorldMaker::World {
   os::Signal changed;
 };
 
-WorldMaker::WorldMaker(os::RealHost& real, std::function<void()> on_awaited)
-    : real_(real), on_awaited_(std::move(on_awaited)), tasks_(real.loop()) {}
+WorldMaker::WorldMaker(os::RealHost& real, std::function<void()> on_change)
+    : real_(real), on_change_(std::move(on_change)), tasks_(real.loop()) {}
 
 WorldMaker::~WorldMaker() = default;
 
-bool WorldMaker::is_awaited() const {
-  return std::ranges::any_of(
-      worlds_, [](const auto& world) { return world.first.second == MakeChunks::AWAITED; });
+MakeChunks::Urgency WorldMaker::urgency() const {
+  MakeChunks::Urgency highest = MakeChunks::IDLE_TIME;
+  for (const auto& [key, world] : worlds_) highest = std::max(highest, key.second);
+  return highest;
 }
 
 os::Task<MakeChunks::Reply> WorldMaker::answer(MakeChunks request) {
@@ -122,7 +123,7 @@ std::shared_ptr<WorldMaker::World> WorldMaker::find_or_start(const Key& key,
   if (worlds_.size() >= kMostWorlds) fail(Cause::kRefused, "this worker has too many worlds");
   tasks_.spawn(keep(key, request));
   const auto world = worlds_[key] = std::make_shared<World>(real_.loop());
-  on_awaited_();
+  on_change_();
   return world;
 }
 
@@ -138,7 +139,7 @@ os::Task<> WorldMaker::keep(Key key, MakeChunks request) {
   if (world.file && is_small(request)) spare_files_.push_back(world.file);
   if (spare_files_.size() > kMostSpareFiles) spare_files_.pop_front();
   worlds_.erase(key);
-  on_awaited_();
+  on_change_();
   const os::Time until = real_.loop().now() + kKeptFor;
   spare_until_ = until;
   co_await os::sleep_until(real_.loop(), until);

@@ -16,13 +16,13 @@ namespace tickrec::worker {
 // slot, since a press may be waiting for it. The recorder checks all that it gives.
 class WorldMaker {
  public:
-  // `on_awaited` is called whenever is_awaited() may have changed.
-  WorldMaker(os::RealHost& real, std::function<void()> on_awaited);
+  // `on_change` is called whenever urgency() may have changed.
+  WorldMaker(os::RealHost& real, std::function<void()> on_change);
   ~WorldMaker();
 
   os::Task<protocol::MakeChunks::Reply> answer(protocol::MakeChunks request);
-  // Whether a person is waiting for a world that it has.
-  bool is_awaited() const;
+  // The highest of the worlds that it has.
+  protocol::MakeChunks::Urgency urgency() const;
 
  private:
   struct World;
@@ -35,7 +35,7 @@ class WorldMaker {
   std::shared_ptr<rerun::WorldFile> take_file(uint64_t world_bytes);
 
   os::RealHost& real_;
-  std::function<void()> on_awaited_;
+  std::function<void()> on_change_;
   std::map<Key, std::shared_ptr<World>> worlds_;
   std::deque<std::shared_ptr<rerun::WorldFile>> spare_files_;  // A call may still be reading one.
   os::Time spare_until_;

@@ -28,8 +28,6 @@ constexpr os::Duration kReadersTurnWait = 10s;
 constexpr os::Duration kAbandonedAfter = 10s;
 // Such trials then take a fifth of one lane at most.
 constexpr int kRestPerTrialTime = 4;
-// A room's trial that has not begun by then is put off, if its build has worked.
-constexpr os::Duration kLongestTrialWait = 1s;
 
 // Hashes a key of chunk `index`. Throws kDamaged.
 format::Chunk describe(const format::Object& key, size_t index, uint64_t world_bytes) {
@@ -63,10 +61,10 @@ class Remaker::Turn {
     return std::distance(line_.begin(), std::ranges::find(line_, this)) < remaker_.worker_.lanes();
   }
   os::Task<> wait() const {
-    while (!has_come()) co_await wait_for_change(job_.deadline);
+    while (!has_come()) co_await wait_for_change();
   }
-  os::Task<> wait_for_change(os::Time until) const {
-    co_await remaker_.changed_.wait_until(std::min(until, job_.deadline));
+  os::Task<> wait_for_change() const {
+    co_await remaker_.changed_.wait_until(job_.deadline);
     if (remaker_.host_.loop.now() >= job_.deadline) fail(Cause::kUnavailable, "{}", kTooBusy);
   }
 
@@ -143,16 +141,9 @@ os::Task<Remake::Reply> Remaker::answer_trial(Remake request, Urgency urgency, o
   if (request.build_will_do() && has_build_worked()) co_return reply;
   Job job{request.session(), urgency, deadline};
   const Turn turn(*this, job);
-  const os::Time too_late = host_.loop.now() + kLongestTrialWait;
-  for (;;) {
-    const bool is_late = host_.loop.now() >= too_late;
+  while (!turn.has_come()) {
+    co_await turn.wait_for_change();
     if (request.build_will_do() && has_build_worked()) co_return reply;
-    if (turn.has_come()) break;
-    if (is_late && has_build_worked()) {
-      reply.set_is_put_off(true);
-      co_return reply;
-    }
-    co_await turn.wait_for_change(is_late ? deadline : too_late);
   }
   co_await try_recipe(job);
   reply.set_differs(job.differs);
