@@ -43,6 +43,7 @@ enum class ReadingKind : uint8_t {
   kHeldBytes = 29,       // Not asked: a run of a kHeld file that the engine read as it opened it.
   kAllowedImports = 30,  // Not asked, and only of set-up: the room's TICKREC_ALLOW_IMPORTS.
   kStartFolder = 31,  // Likewise: the server's working folder, or that of one which it took over.
+  kContents = 32,     // Stands for runs of files, which the object in the answer lists.
 };
 
 // The number of a kNewFeature, if the feature is one that version 2 of the log had no word for.

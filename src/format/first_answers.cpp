@@ -224,7 +224,7 @@ Bytes unpack_first_answers(const Piece& piece,
   Bytes readings;
   for (const Bytes& id : piece.objects()) {
     readings += decompress(content_of(ObjectId(id)), kPartBytes);
-    if (readings.size() > limits::kSetUpReadingBytes)
+    if (readings.size() > limits::kReadingBytesAtOnce)
       fail(Cause::kDamaged, "an engine claims more first answers than any can have");
   }
   return readings;

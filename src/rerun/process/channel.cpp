@@ -68,7 +68,7 @@ void Channel::receive(std::span<char> bytes, Patience& patience) {
 void Channel::receive(google::protobuf::MessageLite& message, Patience& patience) {
   uint32_t size = 0;
   receive({reinterpret_cast<char*>(&size), sizeof size}, patience);
-  const uint64_t reading_bytes = readings_ == Readings::kAll ? limits::kSetUpReadingBytes : 0;
+  const uint64_t reading_bytes = readings_ == Readings::kAll ? limits::kReadingBytesAtOnce : 0;
   if (size > limits::kMessageBytes + reading_bytes) throw Closed();
   Bytes encoded(size, '\0');
   receive(encoded, patience);

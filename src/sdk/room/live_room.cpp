@@ -185,7 +185,7 @@ void LiveRoom::note_start_folders(Bytes& readings) {
 
 // Past their limit the rest are left out, and a patch's verdict is then inconclusive.
 game::Outgoing LiveRoom::create(const shared_memory::SessionStart& start, Bytes* readings) {
-  if (readings != nullptr) game_.io().log_to(*readings, limits::kSetUpReadingBytes);
+  if (readings != nullptr) game_.io().log_to(*readings, limits::kReadingBytesAtOnce);
   if (game_.takes_readings()) game_.io().begin_live(opened_);
   // Of the whole process, since the game may use jobs. Finding memory is no part of it.
   std::clock_t spent = -std::clock();
@@ -212,7 +212,7 @@ void LiveRoom::resume(Bytes* readings) {
     io.take_offers(replay()->readings());
     return game_.resume();
   }
-  if (readings != nullptr) io.log_to(*readings, limits::kSetUpReadingBytes);
+  if (readings != nullptr) io.log_to(*readings, limits::kReadingBytesAtOnce);
   io.begin_live(opened_);
   if (resume_) io.take_offers(resume_->readings());
   game_.resume();

@@ -7,7 +7,7 @@ namespace tickrec::shared_memory {
 
 RoomEnd::RoomEnd(const SessionStart& start, std::span<const char> world, bool unpaced)
     : file_("tickrec-link",
-            sizeof(Shared) + capture::PageTransfer::kSpaceBytes + limits::kSetUpReadingBytes),
+            sizeof(Shared) + capture::PageTransfer::kSpaceBytes + limits::kReadingBytesAtOnce),
       filler_(world, shared().capture_feed, shared().transfer, shared().transfer_space(),
               shared().checkpoint_wanted, start.steps_per_second) {
   std::array<int, 2> sockets{};

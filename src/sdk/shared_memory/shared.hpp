@@ -114,7 +114,7 @@ struct Shared {
   }
   // And then what the game read as it made its world.
   std::span<char> set_up_space() {
-    return {transfer_space().data() + transfer_space().size(), limits::kSetUpReadingBytes};
+    return {transfer_space().data() + transfer_space().size(), limits::kReadingBytesAtOnce};
   }
 };
 

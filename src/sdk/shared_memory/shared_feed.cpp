@@ -75,7 +75,7 @@ class Feed final : public SharedFeed {
   const SessionStart& start() const override { return start_; }
   BytesView set_up_readings() const override {
     return {shared_.set_up_space().data(),
-            std::min(shared_.set_up_bytes, limits::kSetUpReadingBytes)};
+            std::min(shared_.set_up_bytes, limits::kReadingBytesAtOnce)};
   }
   RoomStats stats() const override { return shared_.counters.read(); }
   uint64_t quota_stalls() const override {
