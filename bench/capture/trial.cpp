@@ -74,6 +74,8 @@ Figures compare(const std::vector<Play>& plays, const std::vector<Play>& unrecor
       const Added added(cost, baseline, prices);
       figures.added_us.push_back(added.us);
       figures.worst_wall_us = std::max(figures.worst_wall_us, added.wall_us);
+      if (added.priced_us > figures.worst_priced_us)
+        figures.worst_priced_step = step % course.steps + 1;
       figures.worst_priced_us = std::max(figures.worst_priced_us, added.priced_us);
       figures.worst_slept_us = std::max(figures.worst_slept_us, added.slept_us);
       if (added.slow)
@@ -96,7 +98,7 @@ Figures compare(const std::vector<Play>& plays, const std::vector<Play>& unrecor
   return figures;
 }
 
-TwinFigures compare(const std::vector<TwinPlay>& plays) {
+TwinFigures compare(const std::vector<TwinPlay>& plays, const Course& course) {
   TwinFigures figures;
   for (size_t step = 0; step < plays.front().rooms.steps.size(); ++step) {
     std::vector<StepCost> costs;
@@ -108,7 +110,7 @@ TwinFigures compare(const std::vector<TwinPlay>& plays) {
     const double usual_us = tick_gate::usual_excess_us(costs, twins);
     if (usual_us <= figures.worst_usual_us) continue;
     figures.worst_usual_us = usual_us;
-    figures.worst_step = step;
+    figures.worst_step = step % course.steps + 1;
   }
   for (const auto& [rooms, twins] : plays) {
     figures.unhashed += rooms.unhashed;
@@ -128,8 +130,8 @@ void add_twins(const Scenario& scenario, const Course& course, bool with_fork, T
     if (with_fork)
       forked.push_back(play_with_twins(scenario, course, open_forking_room, open_unrecorded()));
   }
-  trial.recorded_beside_twins = compare(recorded);
-  if (with_fork) trial.forked_beside_twins = compare(forked);
+  trial.recorded_beside_twins = compare(recorded, course);
+  if (with_fork) trial.forked_beside_twins = compare(forked, course);
 }
 
 }  // namespace

@@ -11,6 +11,7 @@ struct Figures {
   double worst_wall_us = 0;
   double worst_least_us = 0;  // Of each step's least in the plays.
   double worst_priced_us = 0;
+  size_t worst_priced_step = 0;
   double worst_slept_us = 0;
   std::vector<int64_t> slow_steps;  // In each minute of each play.
   uint64_t late = 0;
