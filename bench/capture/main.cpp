@@ -91,7 +91,7 @@ class Verdict {
               fmt::format("part 1: step {} exceeds its twin by", twins->worst_step));
     }
     at_most(tick_gate::kMostWorkUs, recorded.worst_priced_us,
-            fmt::format("part 2: step {} is priced at", recorded.worst_priced_step));
+            fmt::format("part 2, in step {}: a step is priced at", recorded.worst_priced_step));
     at_most(tick_gate::kMostSleepUs, recorded.worst_slept_us, "part 2: a step slept");
     at_most(tick_gate::margin_us(is_heavy(scenario)), quantile(recorded.added_us, 0.999),
             "part 4: p99.9 is");
