@@ -78,10 +78,11 @@ void print_row(const Scenario& scenario, std::string_view played, const TwinFigu
 class Verdict {
  public:
   void add(const Scenario& scenario, const Trial& trial) {
-    const auto at_most = [&](double limit_us, double us, std::string_view what) {
+    const auto at_most = [&](double limit_us, double us, std::string_view what,
+                             std::string_view where = "") {
       if (us > limit_us)
         failures_.push_back(
-            fmt::format("{}: {} {:.0f} us, over {}", scenario.name, what, us, limit_us));
+            fmt::format("{}: {} {:.0f} us, over {}{}", scenario.name, what, us, limit_us, where));
     };
     const Figures& recorded = trial.recorded;
     const std::optional<TwinFigures>& twins = trial.recorded_beside_twins;
@@ -90,8 +91,8 @@ class Verdict {
       at_most(tick_gate::kMostWorkUs, twins->worst_usual_us,
               fmt::format("part 1: step {} exceeds its twin by", twins->worst_step));
     }
-    at_most(tick_gate::kMostWorkUs, recorded.worst_priced_us,
-            fmt::format("part 2, in step {}: a step is priced at", recorded.worst_priced_step));
+    at_most(tick_gate::kMostWorkUs, recorded.worst_priced_us, "part 2: a step is priced at",
+            fmt::format(", in step {}", recorded.worst_priced_step));
     at_most(tick_gate::kMostSleepUs, recorded.worst_slept_us, "part 2: a step slept");
     at_most(tick_gate::margin_us(is_heavy(scenario)), quantile(recorded.added_us, 0.999),
             "part 4: p99.9 is");
