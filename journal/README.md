@@ -118,6 +118,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Finding marks without a gateway](directory.md)
 - [Leases: taking the ledger off a re-run](leases.md)
 - [Placing rooms by map without hot spots](placement.md)
+- [New recorders take their part, and large ones are repaired by many](growth.md)
 - [A gateway that knows what it does not know](gateway-index.md)
 - [A gateway that falls behind](overload.md)
 - [One budget and one detector](one-budget.md)

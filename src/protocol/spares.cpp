@@ -22,7 +22,8 @@ bool is_loaded(const os::Detector& detector, const os::Address& recorder) {
 
 os::Task<std::optional<Spare>> find_cheapest_spare(os::Host& host,
                                                    std::vector<RecorderInfo> recorders,
-                                                   format::Piece base, os::Duration timeout) {
+                                                   format::Piece base, os::Duration timeout,
+                                                   uint32_t most_streams) {
   Ping question;
   const int sampled = std::min(kSampledObjects, base.objects_size());
   for (int i = 0; i < sampled; ++i)
@@ -42,6 +43,8 @@ os::Task<std::optional<Spare>> find_cheapest_spare(os::Host& host,
   while (auto pong = co_await pings.next(deadline)) {
     if (!pong->outcome || has_slow_disk(*pong->outcome) ||
         pong->outcome->disk().sync_ms() >= kSlowSync.count())
+      continue;
+    if ((pong->outcome->has_streams() ? pong->outcome->streams() : UINT32_MAX) > most_streams)
       continue;
     const int lacking = sampled - std::min<int64_t>(pong->outcome->objects_here(), sampled);
     const Rank rank{is_loaded(host.detector, recorders[pong->key].address()), lacking, pong->key};

@@ -24,9 +24,11 @@ bool is_loaded(const os::Detector& detector, const os::Address& recorder);
 
 // Asks the first few of `recorders` how much of `base` they have, as one does that has another room
 // on its map. Gives the one that lacks least, of those that answer soon and whose disks are quick.
-// A loaded one comes last. It changes nothing on any of them, and does not throw.
+// A loaded one comes last, and one with over `most_streams` is left out. It changes nothing on any
+// of them, and does not throw.
 os::Task<std::optional<Spare>> find_cheapest_spare(os::Host& host,
                                                    std::vector<RecorderInfo> recorders,
-                                                   format::Piece base, os::Duration timeout);
+                                                   format::Piece base, os::Duration timeout,
+                                                   uint32_t most_streams = UINT32_MAX);
 
 }  // namespace tickrec::protocol

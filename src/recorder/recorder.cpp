@@ -369,6 +369,7 @@ class Recorder::Service {
   Answer<protocol::Ping> ping(Caller, protocol::Ping request) {
     protocol::Ping::Reply reply;
     reply.set_uptime_ms(uptime_ms());
+    reply.set_streams(directory_->stream_limit().streams());
     reply.set_disk_stalled(store_->volume.health().is_stalled());
     *reply.mutable_disk() = store_->volume.health().syncs().speed();
     const auto is_here = [this](const ObjectId& id) { return store_->objects.has(id); };
@@ -407,6 +408,7 @@ class Recorder::Service {
     reply.set_lacks_build(stored == nullptr || !stored->has_build());
     *reply.mutable_disk() = store_->volume.health().syncs().speed();
     reply.set_rooms_are_short(remaker_->are_rooms_short());
+    reply.set_crowd(directory_->stream_limit().crowd());
     reply.set_tight(store_->reclaimer.is_tight());
     reply.set_lacks_base(reply.tight() &&
                          (stored == nullptr || stored->shelf(format::Piece::BASE).empty()));

@@ -1,9 +1,6 @@
 #include "uplink/disk_watch.hpp"
 
-#include "base/log.hpp"
 #include "protocol/disk_speed.hpp"
-#include "protocol/spares.hpp"
-#include "protocol/spread.hpp"
 
 namespace tickrec::uplink {
 namespace {
@@ -15,9 +12,6 @@ constexpr uint32_t kOutlierFactor = 4;
 constexpr os::Duration kFirstLook = 400ms;
 constexpr os::Duration kLongestLook = 10s;
 constexpr os::Duration kPingTime = 1s;
-// For the new stream to catch up, at 2 MB/s. After that the old one counts again.
-constexpr os::Duration kMoveTime = 10s;
-constexpr os::Duration kMoveTimePerByte = 500ns;
 constexpr os::Duration kRestIfNoSpare = 30s;
 // All its rooms leave together, and each sends a base. For a disk that is only a little slow, that
 // is dearer than a few presses' wait.
@@ -31,8 +25,11 @@ bool is_worth_leaving(const protocol::DiskSpeed& disk) {
 
 }  // namespace
 
-DiskWatch::DiskWatch(LiveSession& session, History& history, RecorderPool& pool, Streams& streams)
-    : session_(session), history_(history), pool_(pool), streams_(streams), task_(session.loop()) {
+DiskWatch::DiskWatch(const Leaving& leaving)
+    : leaving_(leaving),
+      session_(leaving.session),
+      streams_(leaving.streams),
+      task_(session_.loop()) {
   task_.spawn(run());
 }
 
@@ -46,7 +43,8 @@ os::Task<> DiskWatch::run() {
     const Stream* slow = outlier();
     os::Duration rest = std::exchange(look_interval, std::min(2 * look_interval, kLongestLook));
     if (slow != nullptr && is_worth_leaving(slow->disk())) {
-      const bool has_left = co_await leave(slow->recorder());
+      const bool has_left =
+          co_await leaving_.leave(slow->recorder(), leaving_.pool.healthy(), "leaving a slow disk");
       if (!has_left) rest = kRestIfNoSpare;
     }
     co_await os::sleep(session_.loop(), session_.host.budget.paced(rest));
@@ -78,40 +76,6 @@ os::Task<> DiskWatch::ask_for_speeds() {
     if (Stream* stream = streams_.find(pong->key))
       stream->note_disk(pong->outcome ? pong->outcome->disk() : protocol::DiskSpeed());
   }
-}
-
-// Those in a zone that the other copies lack, if there are any.
-std::vector<RecorderInfo> DiskWatch::spares_for(const RecorderInfo& slow) const {
-  protocol::Spread staying;
-  for (const os::Address& address : streams_.current()) {
-    if (address != slow.address()) staying.add(streams_.find(address)->recorder());
-  }
-  std::vector<RecorderInfo> spares = pool_.healthy();
-  std::erase_if(spares, [&](const RecorderInfo& spare) {
-    return streams_.find(spare.address()) != nullptr || staying.has_machine(spare);
-  });
-  const auto adds_no_zone = [&](const RecorderInfo& spare) { return staying.has_zone(spare); };
-  const bool is_second_zone = staying.zones() < 2 && !staying.has_zone(slow);
-  if (is_second_zone || !std::ranges::all_of(spares, adds_no_zone))
-    std::erase_if(spares, adds_no_zone);
-  return spares;
-}
-
-os::Task<bool> DiskWatch::leave(RecorderInfo slow) {
-  const Entry* base = history_.latest(format::Piece::BASE);
-  if (base == nullptr || !streams_.may_move()) co_return false;
-  auto finding =
-      protocol::find_cheapest_spare(session_.host, spares_for(slow), base->piece, kPingTime);
-  const std::optional<protocol::Spare> spare = co_await finding;
-  Stream* stream = streams_.find(slow.address());
-  if (!spare || stream == nullptr) co_return false;
-  log::info("leaving a slow disk", "recorder", slow.address(), "sync_ms", stream->disk().sync_ms(),
-            "for", spare->recorder.address());
-  pool_.prefer(spare->recorder);
-  pool_.note_slow_disk(slow.address());
-  streams_.leave_until(*stream, session_.now() + kMoveTime +
-                                    kMoveTimePerByte * static_cast<int64_t>(spare->lacking_bytes));
-  co_return true;
 }
 
 }  // namespace tickrec::uplink

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "uplink/streams.hpp"
+#include "uplink/leaving.hpp"
 
 namespace tickrec::uplink {
 
@@ -8,19 +8,16 @@ namespace tickrec::uplink {
 // waits for no sync, so only presses would otherwise find that out (journal/slow-disks.md).
 class DiskWatch {
  public:
-  DiskWatch(LiveSession& session, History& history, RecorderPool& pool, Streams& streams);
+  explicit DiskWatch(const Leaving& leaving);
 
  private:
   os::Task<> run();
   // The slowest of the streams that keep up, if it is far slower than the quickest. May be null.
   Stream* outlier() const;
   os::Task<> ask_for_speeds();
-  std::vector<RecorderInfo> spares_for(const RecorderInfo& slow) const;
-  os::Task<bool> leave(RecorderInfo slow);
 
+  const Leaving leaving_;
   LiveSession& session_;
-  History& history_;
-  RecorderPool& pool_;
   Streams& streams_;
   os::Scope task_;
 };

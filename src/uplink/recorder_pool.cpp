@@ -34,7 +34,7 @@ constexpr os::Duration kRefreshInterval = 60s;
 constexpr os::Duration kFirstRetry = 300ms;
 constexpr os::Duration kLongestRetry = kRefreshInterval / 3;
 constexpr os::Duration kTroubleMemory = 30s;
-constexpr os::Duration kSlowDiskMemory = 10min;
+constexpr os::Duration kShunningTime = 10min;
 // Well within the time after which an idle connection is closed.
 constexpr os::Duration kWarmInterval = 20s;
 // How long this machine remembers zones that no server has vouched for. Servers that are too old to
@@ -111,7 +111,7 @@ os::Task<> RecorderPool::keep_fresh() {
 
 os::Task<Placement> RecorderPool::ask_recorders(std::vector<os::Address> recorders,
                                                 const protocol::Place& request, Haste haste) {
-  const bool is_refresh = haste == Haste::kNone && request.spares();
+  const bool is_refresh = haste == Haste::kNone && (request.spares() || request.for_move());
   protocol::Gateways any(session_.host, std::move(recorders),
                          is_refresh ? protocol::Hedging::kNever : protocol::Hedging::kIfSlow);
   co_return co_await any.call(request, kSeedsTime,
@@ -121,8 +121,9 @@ os::Task<Placement> RecorderPool::ask_recorders(std::vector<os::Address> recorde
 // Gateways are asked only if no recorder is known, or none of those can say.
 os::Task<Placement> RecorderPool::ask(std::vector<RecorderInfo> known, Haste haste, Use use) {
   protocol::Place request = protocol::place_request(session_.info, known);
-  request.set_for_stream(use == Use::kStream);
-  request.set_spares(!used_.empty());
+  request.set_for_stream(use != Use::kHold);
+  request.set_spares(!used_.empty() && use != Use::kMove);
+  request.set_for_move(use == Use::kMove);
   os::Outcome<Placement> placed = Error(Cause::kUnavailable, "no recorder is known");
   const std::vector<os::Address> seeds = this->seeds();
   if (!seeds.empty()) placed = co_await os::attempt(ask_recorders(seeds, request, haste));
@@ -230,6 +231,13 @@ os::Task<Placement> RecorderPool::more(std::vector<RecorderInfo> known) {
   return more_for(Use::kStream, std::move(known));
 }
 
+os::Task<std::vector<RecorderInfo>> RecorderPool::least_loaded(std::vector<RecorderInfo> in_use) {
+  std::vector<RecorderInfo> others;
+  if (gateways_) others = recorders_of(co_await ask(std::move(in_use), Haste::kNone, Use::kMove));
+  std::erase_if(others, [&](const RecorderInfo& other) { return in_trouble(other.address()); });
+  co_return others;
+}
+
 os::Task<Placement> RecorderPool::more_for(Use use, std::vector<RecorderInfo> known) {
   Placement others;
   for (const RecorderInfo& recorder : all()) {
@@ -262,9 +270,9 @@ void RecorderPool::note_trouble(const os::Address& address) {
   until = std::max(until, session_.now() + kTroubleMemory);
 }
 
-void RecorderPool::note_slow_disk(const os::Address& address) {
+void RecorderPool::shun(const os::Address& address) {
   note_trouble(address);
-  troubled_until_[address] = session_.now() + kSlowDiskMemory;
+  troubled_until_[address] = session_.now() + kShunningTime;
 }
 
 bool RecorderPool::in_trouble(const os::Address& address) const {

@@ -25,6 +25,8 @@ class RecorderPool {
   os::Task<protocol::Place::Reply> more(std::vector<RecorderInfo> known);
   // The same, but it throws kDenied if there are none because the gateways turn the token away.
   os::Task<protocol::Place::Reply> more_for_hold(std::vector<RecorderInfo> known);
+  // Others than `in_use`, in the order in which a new room would get them. It does not throw.
+  os::Task<std::vector<RecorderInfo>> least_loaded(std::vector<RecorderInfo> in_use);
   // Why the gateways turned the token away, if they did when they were last asked.
   const std::optional<Error>& denial() const { return denial_; }
   bool was_answered() const { return was_answered_; }
@@ -35,7 +37,7 @@ class RecorderPool {
   void prefer(const RecorderInfo& recorder);
   void note_trouble(const os::Address& address);
   // The same, for much longer: it will go on answering.
-  void note_slow_disk(const os::Address& address);
+  void shun(const os::Address& address);
   // Those that were preferred at some time, the latest first: where old objects may be.
   std::vector<os::Address> used() const;
   // Asks a gateway where those are now.
@@ -49,7 +51,7 @@ class RecorderPool {
 
  private:
   enum class Haste : uint8_t { kNone, kWaitedFor };
-  enum class Use : uint8_t { kStream, kHold };
+  enum class Use : uint8_t { kStream, kMove, kHold };
 
   os::Task<> keep_fresh();
   os::Task<> fall_back();

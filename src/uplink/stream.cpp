@@ -184,6 +184,7 @@ void Stream::note_stored(const protocol::Store::Reply& reply,
     if (session_.ended && !entries.empty()) history_.grew().notify();
   }
   tight_ = reply.tight();
+  crowd_ = reply.crowd();
   disk_ = reply.disk();
   offer_bases_if_due(reply.lacks_base());
   first_base_.hear(reply, address, std::bind_front(&Stream::has_taken, this));

@@ -49,6 +49,8 @@ class Stream {
   const std::optional<Error>& refusal() const { return refusal_; }
   // Its recorder has no room for all its rooms' checkpoints.
   bool tight() const { return tight_; }
+  // As protocol::Store::Reply::crowd.
+  uint32_t crowd() const { return crowd_; }
   // As its recorder last said.
   const protocol::DiskSpeed& disk() const { return disk_; }
   void note_disk(const protocol::DiskSpeed& disk) { disk_ = disk; }
@@ -102,6 +104,7 @@ class Stream {
   bool failing_ = false;
   std::optional<Error> refusal_;
   bool tight_ = false;
+  uint32_t crowd_ = 0;
   protocol::DiskSpeed disk_;
   os::Time left_until_ = os::Time::min();
   os::Time offer_bases_at_ = os::kNever;  // Again, to a recorder that lacks some.

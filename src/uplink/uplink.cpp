@@ -8,6 +8,7 @@
 #include "format/stored_readings.hpp"
 #include "protocol/fetcher.hpp"
 #include "uplink/client_pieces.hpp"
+#include "uplink/crowd_watch.hpp"
 #include "uplink/disk_watch.hpp"
 #include "uplink/marker.hpp"
 #include "uplink/presence.hpp"
@@ -252,7 +253,8 @@ class Uplink::Parts {
   protocol::ObjectSender object_sender_{session_.host, std::bind_front(&Parts::read_objects, this),
                                         session_.key()};
   Streams streams_{session_, history_, pool_, object_sender_};
-  DiskWatch disk_watch_{session_, history_, pool_, streams_};
+  DiskWatch disk_watch_{{session_, history_, pool_, streams_}};
+  CrowdWatch crowd_watch_{{session_, history_, pool_, streams_}};
   ClientPieces clients_{session_, history_, reporter_, streams_, object_sender_};
   Waypoints waypoints_{session_, history_, checkpoints_, streams_, object_sender_};
   Retention retention_{session_, history_, reporter_, streams_, clients_};

@@ -55,6 +55,7 @@ void Studio::add_recorder(unsigned machine_number, unsigned port) {
       .tombstone_recency = shape.tombstone_recency,
       .small_fleet = shape.small_fleet,
       .largest_without_delegates = shape.largest_without_delegates,
+      .large_bytes = shape.large_bytes,
       .ledger = shape.ledger};
   recorder_options[options.listen] = options;
   nodes_[options.listen] = &recorders.emplace_back(recorder_node(options));

@@ -25,6 +25,7 @@ struct Shape {
   bool calendars_agree = false;  // Without that, nobody takes a holder's vouch.
   size_t small_fleet = recorder::RecorderOptions().small_fleet;  // 0 gives any fleet registrars.
   size_t largest_without_delegates = recorder::RecorderOptions().largest_without_delegates;
+  uint64_t large_bytes = recorder::RecorderOptions().large_bytes;
   // If there are any, rooms have recipes, of which some make another world.
   unsigned machines_with_workers = 0;
 };

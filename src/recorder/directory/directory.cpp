@@ -43,6 +43,7 @@ Directory::Directory(os::Host& host, Store& store, const protocol::RecorderInfo&
       store_(store),
       self_(self),
       copies_(options.copies),
+      large_bytes_(options.large_bytes),
       owner_(std::move(owner)),
       roster_(host.loop, self),
       registry_(host.loop),
@@ -294,6 +295,7 @@ protocol::GetLoad::Reply Directory::load() {
                             std::min(store_.share_bytes(), store_.holds.held_bytes()));
   if (const auto origin = owner_.admitted_to()) load.set_admitted_to(*origin);
   load.set_closed(owner_.draining() || !store_.reclaimer.trouble().empty());
+  load.set_is_large(store_.holds.all_held_bytes() >= large_bytes_);
   load.set_slow_disk(store_.volume.health().syncs().is_slow());
   load.set_full(load.closed() && !owner_.draining() && store_.volume.health().failure().empty());
   return load;

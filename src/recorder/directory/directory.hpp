@@ -94,6 +94,7 @@ class Directory {
   Store& store_;
   const protocol::RecorderInfo& self_;
   const unsigned copies_;
+  const uint64_t large_bytes_;
   Owner owner_;
   std::map<SessionId, Stream> streams_;
   std::vector<uint64_t> recent_maps_;  // The latest to begin a stream is last.

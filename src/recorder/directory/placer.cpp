@@ -40,6 +40,8 @@ constexpr os::Duration kArrivalTime = 5s;
 // together while the rest of the fleet is idle, or has only just been filled.
 constexpr double kBusyStreams = 18;
 constexpr double kBusyFactor = 1.25;
+// In a small fleet, whose loads are all known. No room should be put where it would want to leave.
+constexpr double kSmallBusyFactor = 1.1;
 // The recorders before it place rooms there too, and this one cannot see those on their way. It
 // takes them to be twice its own, or a burst would carry the recorder well past busy.
 constexpr double kOtherPlacers = 2;
@@ -68,6 +70,9 @@ void Placer::require_roster() const {
 
 os::Task<Place::Reply> Placer::place(Place request) {
   require_roster();
+  // As if it had a map of its own. A lost recorder's marks are then on many others, which can all
+  // send at once.
+  if (own_load_().is_large()) request.set_map(to_hex(request.session()));
   const os::Time deadline = host_.loop.now() + kTimeForAll;
   const unsigned places = overlay_.is_small()
                               ? 2
@@ -287,6 +292,11 @@ os::Task<PlaceNear::Reply> Placer::place_among(std::vector<os::Address> addresse
       const size_t on_their_way = nearby_[offer.recorder->address()].sent.size();
       offer.busy = offer.streams + kOtherPlacers * on_their_way >= busy;
     }
+  } else if (overlay_.is_small()) {
+    double average = 0;
+    for (const auto& offer : offers) average += offer.streams / static_cast<double>(offers.size());
+    for (protocol::RecorderOffer& offer : offers)
+      offer.busy = offer.streams >= std::max(kBusyStreams, kSmallBusyFactor * average);
   }
   const std::vector<protocol::RecorderOffer> chosen =
       protocol::choose_recorders(std::move(offers), room, copies_, host_.random);
@@ -305,7 +315,7 @@ os::Task<PlaceNear::Reply> Placer::place_among(std::vector<os::Address> addresse
                  zones.size() >= std::min<size_t>(copies_, roster_.zones().size()));
   // Nobody would do better, and to ask again would count the room twice.
   if (overlay_.is_small() && chosen.size() >= copies_) reply.set_good(true);
-  for (size_t i = 0; reply.good() && !room.spares() && i < copies_; ++i)
+  for (size_t i = 0; reply.good() && !room.spares() && !room.for_move() && i < copies_; ++i)
     nearby_[chosen[i].recorder->address()].sent[key_of(room.session())] = {map, now};
   co_return reply;
 }

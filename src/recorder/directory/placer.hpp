@@ -13,6 +13,7 @@ namespace tickrec::recorder {
 // has its own list of places on the ring. The recorder at such a place asks the next few for their
 // load, and chooses among them. If they are busy or full, the room goes on down the
 // list. If that takes too long, it goes to the least loaded of a few from all over the ring.
+// Large recorders have room for every map, and keep no map together.
 // journal/directory.md compares the alternatives.
 class Placer {
  public:

@@ -10,6 +10,9 @@ using namespace std::chrono_literals;
 // Well past the streams at which placers call a recorder busy.
 constexpr double kFewestAdmitted = 32;
 constexpr double kTimesTheUsual = 2;
+// Placers stop before both of these, so a steady fleet has no crowd.
+constexpr uint32_t kLeastCrowd = 24;
+constexpr double kCrowdFactor = 1.25;
 // A room with another recorder to try has left long before.
 constexpr os::Duration kInsistence = 2s;
 constexpr os::Duration kRefusalMemory = 20s;
@@ -35,12 +38,20 @@ os::Task<> StreamLimit::admit(SessionId session) {
     protocol::fail_busy("other rooms");
 }
 
-uint8_t StreamLimit::percent_used() {
+double StreamLimit::usual() {
   if (loop_.now() > usual_at_ + kUsualLife) {
     usual_ = placer_.usual_streams();
     usual_at_ = loop_.now();
   }
-  return static_cast<uint8_t>(std::min(100 * count_streams_() / limit_for(usual_), 100.0));
+  return usual_;
+}
+
+uint8_t StreamLimit::percent_used() {
+  return static_cast<uint8_t>(std::min(100 * count_streams_() / limit_for(usual()), 100.0));
+}
+
+uint32_t StreamLimit::crowd() {
+  return streams() >= kLeastCrowd && streams() > kCrowdFactor * usual() ? streams() : 0;
 }
 
 }  // namespace tickrec::recorder

@@ -22,8 +22,13 @@ class StreamLimit {
   // Throws a busy error if the session should go elsewhere.
   os::Task<> admit(SessionId session);
   uint8_t percent_used();
+  uint32_t streams() const { return count_streams_(); }
+  // As protocol::Store::Reply::crowd.
+  uint32_t crowd();
 
  private:
+  double usual();
+
   os::Loop& loop_;
   Overlay& overlay_;
   Placer& placer_;

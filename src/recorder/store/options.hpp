@@ -31,6 +31,8 @@ struct RecorderOptions {
   size_t small_fleet = 16;
   // Up to this many, each reports to the gateways and the keepers by itself.
   size_t largest_without_delegates = 64;
+  // Once its marks take this much, the rooms that it places are spread over the whole fleet.
+  uint64_t large_bytes = 5'000'000'000;
   ledger::Options ledger;
 };
 

@@ -1,0 +1,31 @@
+# New recorders take their part, and large ones are repaired by many
+
+## Growth
+
+A room was placed once. When four recorders with 60 long-lived rooms became eight, the new half took none of the writes in three minutes.
+
+| Option | Judgement |
+|---|---|
+| Gateways order rooms to move | Not built. Rooms call no gateway, and gateways would have to agree |
+| Every room compares loads at its minutely placement | Not built. Spares are ranked by their maps, so the new recorders are not among them |
+| **A recorder says in its replies that it is crowded, and only then do its rooms look** | Chosen. A steady fleet makes no call for it |
+
+A crowd is 24 streams and a quarter more than the recorder's links have. A room waits up to 40 s, asks for a placement, pings the first three, and moves one stream
+to one that has a quarter fewer streams. That uses the move a minute that it already had for slow disks, and the same code.
+
+With real processes, on a computer at a load of about 60, the new half took 50% of the bytes in the first minute, 52% in the second and 41% in the third. The first two include the bases that moves send.
+In the simulation it takes 46% in the third minute, and no room moves from the fifth minute on.
+
+Our first version moved a room in a steady fleet of eight with 90 rooms. A small fleet's placer let a recorder that had the map be busier by a quarter and ten streams, which is past a crowd.
+Making rooms as tolerant would have ended the doubling at 33%. So that placer now passes over a recorder with 18 streams and a tenth more than the average.
+
+Under 24 streams nothing moves. A move costs a base, and such a recorder is far from busy. Marks already held stay where they are until a share is 90% full.
+
+## Repair of a large recorder
+
+Rooms of one map go to the same few recorders, so among 60 each shared its marks with a median of 4 others, and only those can send when it is lost.
+A map is 15 MB, which matters on a 3 GB disk and not on a large one. So a recorder whose marks take 5 GB places each room as if it had a map of its own.
+The threshold is on marks and not on the budget, so a new cluster still starts cheaply.
+
+In the simulation, 400 rooms of two maps on 40 recorders then gave each a median of 12 partners. It cannot be many more, since a room's three recorders are among eight neighbours on the ring.
+Three losses at once now hit some mark more often: any three of eight neighbours share one.
