@@ -83,6 +83,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Pausing for presses, all through a crowd's start](pausing-for-presses.md)
 - [Sending a recipe in place of a first base](recipes.md)
 - [Short rooms under overload](short-rooms.md)
+- [What a young press waits for](young-presses.md)
 - [Holds that name ranges](range-holds.md)
 - [One loop for a hold](one-loop-for-a-hold.md)
 - [A heavy room's shortcut, in time](large-shortcuts.md)

@@ -40,6 +40,10 @@ std::string kernel_name(const protocol::Settings& settings) {
   return "kernel-" + format::object_id(boot_id()).hex().substr(0, 12);
 }
 
+bool set_priority(bool is_raised) {
+  return raise_session(is_raised ? kNicenessBesideSteps - kNicenessOfPress : 0);
+}
+
 struct RunRecorder {
   void declare(Arguments& /*arguments*/) {}
 
@@ -62,6 +66,7 @@ struct RunRecorder {
          .data = settings.data,
          .uplinks_cache = protocol::uplinks_cache(settings.cache),
          .notes = settings.cache / "recorders",
+         .set_priority = set_priority,
          .budget_bytes = settings.budget_bytes,
          .mark_share = settings.mark_share,
          .start_share = settings.start_share,

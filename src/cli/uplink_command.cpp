@@ -317,6 +317,7 @@ os::Task<Ending> serve(os::RealHost& real, shared_memory::SharedFeed& room, upli
   // The first base is claimed before the room may step, or a fast one could outrun it.
   uplink.poll();
   co_await os::yield(real.loop());
+  co_await uplink.opened();
   // The next poll would be too late for the room's first step (journal/giving-way.md).
   uplink::SessionPriority priority;
   priority.set(/*is_awaited=*/false);

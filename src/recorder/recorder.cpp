@@ -16,6 +16,7 @@
 #include "recorder/member/enroller.hpp"
 #include "recorder/member/keepers_note.hpp"
 #include "recorder/member/member.hpp"
+#include "recorder/remaking/press_priority.hpp"
 #include "recorder/repair/bin_thinner.hpp"
 #include "recorder/repair/borrower.hpp"
 #include "recorder/repair/gatewayless_repair.hpp"
@@ -200,7 +201,7 @@ class Recorder::Service {
                          }});
     path_check_.emplace(host_, [this] { return directory_->follower(); });
     member_->start();
-    remaker_.emplace(host_, *store_, info_);
+    remaker_.emplace(host_, *store_, info_, [this] { return awaited_.pause(); });
     relay_.emplace(host_, directory_->delegates());
     workers_.emplace(host_, *store_, info_, gatekeeper_, *directory_, *reporters_);
     borrower_.emplace(host_, *store_, *directory_);
@@ -442,6 +443,7 @@ class Recorder::Service {
     reply.set_build_has_diverged(has_diverged);
     reply.set_settling(store_->is_settling(reporters_->all_failing()));
     if (is_awaited && !reply.missing().empty()) awaited_.note(reply.missing_size());
+    if (is_new_mark && !reply.missing().empty()) priority_.raise();
     if (is_new_mark && reply.answer() == protocol::Keep::Reply::HELD)
       start_fetcher_->follow(session, hold);
     if (borrow) borrower_->borrow(session, to_ids<ObjectId>(reply.missing()));
@@ -467,7 +469,10 @@ class Recorder::Service {
   Answer<protocol::Remake> remake(Caller caller, protocol::Remake request) {
     receive(request);
     os::Scope beside(host_.loop);
-    if (request.is_awaited()) beside.spawn(awaited_.note_until_cancelled());
+    if (request.is_awaited()) {
+      beside.spawn(awaited_.note_until_cancelled());
+      priority_.raise();
+    }
     const os::Duration time_to_get_ready = Remaker::time_to_get_ready(request);
     protocol::Remake::Reply reply =
         co_await remaker_->answer(std::move(caller), std::move(request));
@@ -718,6 +723,7 @@ class Recorder::Service {
   os::Turnstile follow_ups_;
   BulkSenders bulk_senders_{host_.loop};
   AwaitedTransfers awaited_{host_, options_.uplinks_cache};
+  PressPriority priority_{host_.loop, options_.set_priority};
 
   std::optional<Store> store_;
   std::optional<Scrubber> scrubber_;

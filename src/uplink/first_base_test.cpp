@@ -1,3 +1,4 @@
+#include "protocol/press_lock.hpp"
 #include "recorder/store/listing.hpp"
 #include "simulation/fake_worker.hpp"
 #include "uplink/test_rig.hpp"
@@ -203,6 +204,44 @@ TEST(FirstBase, OthersPauseWhileAWorkerGetsReadyForAPress) {
   EXPECT_TRUE(is_paused());
   rig.universe.run_for(500ms);
   EXPECT_FALSE(is_paused());
+}
+
+TEST(FirstBase, IsNotMadeInIdleTimeWhileAPressHasTheMachineButIsNotSentForThat) {
+  YoungRoom rig;
+  rig.recorder_options.uplinks_cache = "/cache";
+  rig.start_recorder("r0:1");
+  rig.universe.run_for(3s);
+  sim::Process pressed(rig.universe, TestRig::machine_of("r0:1"));
+  protocol::PressLock lock(pressed.host().disk, "/cache");
+  ASSERT_TRUE(lock.take());
+  rig.start_uplink();
+  rig.play(5s);
+  EXPECT_EQ(rig.workers.front()->keys_made, 0);
+  EXPECT_GT(rig.workers.back()->keys_made, 0);
+  rig.play(10s);
+  EXPECT_EQ(rig.workers.front()->keys_made, rig.workers.back()->keys_made);
+  EXPECT_LT(rig.bytes_sent, 2 * kFewBytes);
+}
+
+TEST(FirstBase, RaisesItsRecorderOnlyWhileAPressWaitsForIt) {
+  YoungRoom rig;
+  std::vector<bool> changes;
+  rig.recorder_options.set_priority = [&](bool is_raised) {
+    changes.push_back(is_raised);
+    return changes.size() != 2;  // As when Linux finds it one too many.
+  };
+  rig.start_recorder("r0:1");
+  rig.universe.run_for(3s);
+  rig.let_other_rooms_end_young();
+  rig.start_uplink();
+  rig.play(3s);
+  EXPECT_THAT(changes, testing::IsEmpty());
+  rig.answer_to(rig.press());
+  EXPECT_THAT(changes, testing::ElementsAre(true));
+  rig.play(3s);
+  rig.answer_to(rig.press());
+  EXPECT_THAT(changes, testing::ElementsAre(true, false, false));
+  rig.recorders.clear();
 }
 
 TEST(FirstBase, IsSentOnlyToAHolderWithNoWorker) {

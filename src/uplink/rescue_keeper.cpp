@@ -3,6 +3,7 @@
 #include <future>
 
 #include "base/log.hpp"
+#include "os/offload.hpp"
 #include "uplink/first_world_file.hpp"
 
 namespace tickrec::uplink {
@@ -44,7 +45,8 @@ RescueKeeper::RescueKeeper(LiveSession& session, History& history)
                                              [this](const std::stop_token& stop) { run(stop); });
   copy_afresh();
   session_.spool.watch(std::bind_front(&RescueKeeper::copy_change, this));
-  if (earlier_stem.empty()) await_jobs();
+  is_first_ = earlier_stem.empty();
+  if (is_first_) session_.room.pause_base(kLongestOpening);
 }
 
 RescueKeeper::~RescueKeeper() { stop(); }
@@ -86,11 +88,13 @@ void RescueKeeper::remove() {
 }
 
 // A job that is dropped breaks its promise, which ends the wait too.
-void RescueKeeper::await_jobs() {
+os::Task<> RescueKeeper::first_written() {
+  if (!is_first_) co_return;
   auto done = std::make_shared<std::promise<void>>();
-  const std::future<void> awaited = done->get_future();
+  const auto wait = [awaited = done->get_future().share()] { awaited.wait_for(kLongestOpening); };
   post({[done = std::move(done)] { done->set_value(); }});
-  awaited.wait_for(kLongestOpening);
+  co_await os::offload(session_.loop(), wait);
+  session_.room.pause_base({});
 }
 
 void RescueKeeper::stop() {

@@ -19,12 +19,14 @@ namespace tickrec::uplink {
 class RescueKeeper {
  public:
   // It does nothing if the options name no folder, or the room keeps no rescue log. It never throws
-  // for the disk. A session's first waits up to a second, so that the files are whole before the
-  // room steps.
+  // for the disk.
   RescueKeeper(LiveSession& session, History& history);
   // Leaves the files up to date, unless they were removed.
   ~RescueKeeper();
 
+  // For a session's first, it takes up to a second, so that the files are whole before the room
+  // steps. The first base is not packed meanwhile.
+  os::Task<> first_written();
   // Call it after the log has been read.
   void poll();
   // The session is saved, or is on the disk in some other way.
@@ -42,7 +44,6 @@ class RescueKeeper {
   void copy_afresh();
   void copy_change(BytesView key, std::optional<BytesView> value);
   void post(Job job);
-  void await_jobs();
   void stop();
 
   // ---- On its thread ----
@@ -56,6 +57,7 @@ class RescueKeeper {
   shared_memory::Rescue* rescue_ = nullptr;  // Null while it does nothing.
   std::optional<RescueFiles> files_;
   Fd use_;
+  bool is_first_ = false;
   bool has_base_ = false;
   uint64_t confirmed_place_ = 0;
   os::Time next_try_ = os::kNever;

@@ -106,6 +106,8 @@ class Uplink::Parts {
     task_.spawn(give_way(marks_, marker_));
   }
 
+  os::Task<> opened() { return rescue_.first_written(); }
+
   void poll() {
     // Read first: once it says that the room is over, nothing can come after what is read below.
     shared_memory::RoomState state = session_.room.state();
@@ -278,6 +280,7 @@ Uplink::Uplink(os::Host& host, UplinkOptions options, shared_memory::RoomFeed& r
 
 Uplink::~Uplink() = default;
 
+os::Task<> Uplink::opened() { return parts_->opened(); }
 void Uplink::poll() { parts_->poll(); }
 os::Task<bool> Uplink::is_awaited_at_next_poll() { return parts_->is_awaited_at_next_poll(); }
 os::Task<> Uplink::room_ended() { return parts_->room_ended(); }

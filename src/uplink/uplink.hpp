@@ -21,6 +21,9 @@ class Uplink {
          std::shared_ptr<os::File> spool, const std::function<format::PackedBuild()>& load_build);
   ~Uplink();
 
+  // A new room may step once this has ended. Its recorders are found and sent the build meanwhile.
+  os::Task<> opened();
+
   // Looks at the room now. It does so by itself four times a second; call this when a press is
   // waiting.
   void poll();

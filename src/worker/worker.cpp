@@ -70,7 +70,6 @@ os::Task<> Worker::keep_measuring() {
 // awaited (journal/recipes.md). A trial stands for a base that a recorder would otherwise take, and
 // its room's uplink keeps a whole world until it is over.
 void Worker::set_priority() {
-  constexpr int kNicenessOfPress = 2;  // As its uplink has.
   const protocol::MakeChunks::Urgency urgency = world_maker_.urgency();
   const int wanted = urgency == protocol::MakeChunks::AWAITED ? kNicenessOfPress
                      : urgency == protocol::MakeChunks::USUAL ? kNicenessBesideSteps

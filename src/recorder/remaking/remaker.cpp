@@ -28,6 +28,8 @@ constexpr os::Duration kReadersTurnWait = 10s;
 constexpr os::Duration kAbandonedAfter = 10s;
 // Such trials then take a fifth of one lane at most.
 constexpr int kRestPerTrialTime = 4;
+// Keys that are not made in time are sent, which costs more. So they stop pausing this long before.
+constexpr os::Duration kTimeAfterPauses = protocol::kYouth / 2;
 
 // Hashes a key of chunk `index`. Throws kDamaged.
 format::Chunk describe(const format::Object& key, size_t index, uint64_t world_bytes) {
@@ -76,9 +78,10 @@ class Remaker::Turn {
   std::list<const Turn*>& line_;
 };
 
-Remaker::Remaker(os::Host& host, Store& store, const protocol::RecorderInfo& self)
+Remaker::Remaker(os::Host& host, Store& store, const protocol::RecorderInfo& self, Pause pause)
     : host_(host),
       store_(store),
+      pause_(std::move(pause)),
       worker_(host, self),
       lives_(host.loop),
       untried_came_(host.loop),
@@ -159,6 +162,12 @@ MakeChunks Remaker::order(const Job& job) const {
 
 // Its part in this process has no priority of its own.
 os::Task<> Remaker::give_way(const Job& job) {
+  while (job.urgency == MakeChunks::IDLE_TIME &&
+         host_.loop.now() + kTimeAfterPauses < job.deadline) {
+    const os::Duration pause = pause_();
+    if (pause == os::Duration()) break;
+    co_await os::sleep(host_.loop, pause);
+  }
   while (job.urgency == MakeChunks::IDLE_TIME && !lines_[MakeChunks::AWAITED].empty() &&
          host_.loop.now() < job.deadline)
     co_await changed_.wait_until(job.deadline);

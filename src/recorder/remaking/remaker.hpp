@@ -2,6 +2,7 @@
 
 #include <array>
 #include <deque>
+#include <functional>
 #include <list>
 #include <set>
 
@@ -25,8 +26,11 @@ namespace tickrec::recorder {
 // fault may be this machine's.
 class Remaker {
  public:
+  // For how long work that nobody waits for should pause now.
+  using Pause = std::function<os::Duration()>;
+
   // `self` must outlive it.
-  Remaker(os::Host& host, Store& store, const protocol::RecorderInfo& self);
+  Remaker(os::Host& host, Store& store, const protocol::RecorderInfo& self, Pause pause);
 
   LocalWorker& worker() { return worker_; }
   // Before it is stored.
@@ -71,6 +75,7 @@ class Remaker {
 
   os::Host& host_;
   Store& store_;
+  const Pause pause_;
   LocalWorker worker_;
   RoomLives lives_;
   // For each urgency, in order of arrival. The first few run.

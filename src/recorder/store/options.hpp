@@ -22,6 +22,7 @@ struct RecorderOptions {
   os::Path data;
   os::Path uplinks_cache;  // As this machine's uplinks have it. May be empty.
   os::Path notes;          // Apart from `data`: see KeepersNote. May be empty.
+  std::function<bool(bool is_raised)> set_priority;  // See PressPriority. May be empty.
   uint64_t budget_bytes = 0;
   double mark_share = 0.5;
   double start_share = 1;  // Of what marks leave of their share, for marked sessions' starts.
