@@ -13,6 +13,8 @@
 #include "cli/command.hpp"
 #include "cli/rule_runner.hpp"
 #include "gateway/api/routes.hpp"
+#include "http/client/curl_client.hpp"
+#include "http/client/url.hpp"
 #include "os/address.hpp"
 #include "os/signing.hpp"
 #include "os/tls.hpp"
@@ -101,6 +103,17 @@ os::Credentials web_identity(const protocol::Settings& settings, const os::Addre
   return {.certificate = made.certificate, .private_key = made.private_key};
 }
 
+// A link to this gateway itself works when it is sent, whichever others are down.
+std::string page_url(const protocol::Settings& settings, const os::Address& bound,
+                     const os::Address& advertised) {
+  if (!settings.web_url.empty()) return settings.web_url;
+  if (http::origin_of("http://" + bound, "the address").is_loopback()) return "http://" + bound;
+  os::HostAndPort parts = os::split_address(bound);
+  const bool is_wildcard = parts.host == "0.0.0.0" || parts.host == "::";
+  if (is_wildcard || settings.http.empty()) parts.host = os::split_address(advertised).host;
+  return "https://" + os::join_address(parts);
+}
+
 // The build folder and an installation have the same layout.
 fs::path page_folder() { return own_program().parent_path().parent_path() / "share/tickrec/web"; }
 
@@ -119,6 +132,7 @@ struct Gateway {
                                           .copies = settings.copies,
                                           .seeds = settings.recorders,
                                           .by_number = address_by_number(settings, listen)};
+    http::CurlClient web(context.real());
     gateway::Gateway gateway(host, options, gatekeeper);
 
     protocol::Gateways itself(host, {local_address(gateway.address()), options.advertise});
@@ -126,8 +140,10 @@ struct Gateway {
     http::Site site(context.real(), http_address(settings, gateway.address()),
                     web_identity(settings, options.advertise), gatekeeper, api::monitor(gateway));
     api::add_catalogue_routes(site, backend);
+    api::add_hook_routes(site, backend);
     api::add_recording_routes(site, backend);
     api::add_page_routes(site, page_folder());
+    gateway.hooks().start_delivering(web, page_url(settings, site.address(), options.advertise));
     const RuleRunner rule_runner(settings, itself.addresses());
 
     log::info("gateway started", "address", gateway.address(), "http", site.address());

@@ -87,7 +87,7 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
   server_.on<SearchMarks>(kAnyone, std::bind_front(&Gateway::ask_serialised, this));
   serve_people<LocateMark, LocateSteps, DescribeMark, SearchSessions, DescribeSession, ReleaseMarks,
                ReleaseMatching, RestoreMarks, GetVersion, NoteSaved, Find, EditMark, GetStatus,
-               Drain, RevokeToken, ListRules, ChangeRule>();
+               Drain, RevokeToken, ListRules, ChangeRule, ListHooks, ChangeHook, TestHook>();
 }
 
 Inventory::Reply Gateway::hear(Index::Way way, const Inventory& inventory) {
@@ -392,6 +392,21 @@ os::Task<ChangeRule::Reply> Gateway::ask(Caller caller, ChangeRule request) {
   co_return co_await change_rule(proposer_, caller, std::move(request));
 }
 
+os::Task<ListHooks::Reply> Gateway::ask(Caller caller, ListHooks /*request*/) {
+  co_await admit(caller, kOperators, "list hooks");
+  co_return co_await hooks_.list();
+}
+
+os::Task<ChangeHook::Reply> Gateway::ask(Caller caller, ChangeHook request) {
+  co_await admit(caller, kOperators, "change hooks");
+  co_return co_await hooks_.change(caller, std::move(request));
+}
+
+os::Task<TestHook::Reply> Gateway::ask(Caller caller, TestHook request) {
+  co_await admit(caller, kOperators, "test hooks");
+  co_return co_await hooks_.test(caller, std::move(request));
+}
+
 GetStatus::Reply Gateway::status() const {
   GetStatus::Reply status = summarize(index_, host_.loop.now());
   *status.mutable_repair() = repairer_.progress();
@@ -403,6 +418,7 @@ GetStatus::Reply Gateway::status() const {
   for (const RecorderInfo& seat : feed_.keepers().seats()) status.add_keepers(seat.address());
   address_check_.warn(status);
   workers_.warn(status);
+  hooks_.warn(status);
   admitter_.name_waiting(status);
   if (is_behind())
     status.add_warnings("this gateway is overloaded: its news is late, and it orders no repairs");

@@ -9,6 +9,7 @@
 #include "gateway/changes/proof_enroller.hpp"
 #include "gateway/changes/releaser.hpp"
 #include "gateway/diverged_builds.hpp"
+#include "gateway/hooks/hooks.hpp"
 #include "gateway/index/bundles.hpp"
 #include "gateway/index/index.hpp"
 #include "gateway/index/readiness.hpp"
@@ -51,6 +52,7 @@ class Gateway {
   bool caught_up() const { return readiness_.caught_up(); }
   bool hears_ledger() const { return feed_.is_in_touch(); }
   bool knows_revocations() const { return caught_up() || !peers_.caught_up().empty(); }
+  Hooks& hooks() { return hooks_; }
   const Index& index() const { return index_; }
   const Workers& workers() const { return workers_; }
 
@@ -82,6 +84,9 @@ class Gateway {
                                              protocol::RevokeToken request);
   os::Task<protocol::ListRules::Reply> ask(protocol::Caller caller, protocol::ListRules request);
   os::Task<protocol::ChangeRule::Reply> ask(protocol::Caller caller, protocol::ChangeRule request);
+  os::Task<protocol::ListHooks::Reply> ask(protocol::Caller caller, protocol::ListHooks request);
+  os::Task<protocol::ChangeHook::Reply> ask(protocol::Caller caller, protocol::ChangeHook request);
+  os::Task<protocol::TestHook::Reply> ask(protocol::Caller caller, protocol::TestHook request);
 
   // Those checks alone. Throws kDenied or kUnavailable.
   os::Task<> admit(const protocol::Caller& caller, protocol::Roles roles, std::string_view action,
@@ -134,6 +139,7 @@ class Gateway {
   Releaser releaser_{host_, index_, locator_, proposer_, enroller_};
   Editor editor_{locator_, proposer_, enroller_};
   Drainer drainer_{host_, index_, readiness_, proposer_, repairer_};
+  Hooks hooks_{host_, index_, proposer_, admitter_};
   RollCall roll_call_;
   Workers workers_{host_, index_.fleet()};
   Unproved unproved_{host_.loop, index_, workers_};

@@ -6,6 +6,7 @@
 #include "base/ids.hpp"
 #include "base/limits.hpp"
 #include "base/text.hpp"
+#include "ledger/hook_rows.hpp"
 
 namespace tickrec::ledger {
 namespace {
@@ -126,6 +127,18 @@ void check(const protocol::ChangeRule& change) {
     fail(Cause::kInvalid, "a rule makes up to {} marks", limits::kRuleMarks);
   if (change.add().most_sessions() > limits::kRuleSessions)
     fail(Cause::kInvalid, "a rule looks at up to {} sessions", limits::kRuleSessions);
+}
+
+void check(const protocol::ChangeHook& change) {
+  if (change.id().size() != kHookIdBytes) fail(Cause::kInvalid, "that is not a hook's id");
+  limits::check_bytes("the hook", change.add().ByteSizeLong(), limits::kNoteBytes);
+}
+
+void check(const Deliver& deliver) {
+  check_count(deliver.delivered_size() + deliver.failures_size());
+  check_count(static_cast<int>(std::min<uint32_t>(deliver.wants(), INT32_MAX)));
+  for (const Deliver::Failure& failure : deliver.failures())
+    limits::check_bytes("a failure's reason", failure.why().size(), limits::kNoteBytes);
 }
 
 // A row that is malformed is passed over.

@@ -32,6 +32,8 @@ void visit(const Change& change, Visitor visitor) {
     case Change::kAdmit:      return visitor(change.admit());
     case Change::kRecognise:  return visitor(change.recognise());
     case Change::kRule:       return visitor(change.rule());
+    case Change::kHook:       return visitor(change.hook());
+    case Change::kDeliver:    return visitor(change.deliver());
     case Change::KIND_NOT_SET: return;
       // clang-format on
   }

@@ -2,7 +2,7 @@
 
 #include "base/text.hpp"
 #include "ledger/change_form.hpp"
-#include "ledger/judging.hpp"
+#include "ledger/event_queue.hpp"
 
 namespace tickrec::ledger {
 namespace {
@@ -41,6 +41,7 @@ Answer answer_to(Judging judging) {
   judging.answer.set_version(judging.context.entry);
   if (require_good_token(judging) && require_real_version(judging))
     visit(judging.change, [&](const auto& kind) { apply(judging, kind); });
+  queue_events(judging);
   // That refusal only says "not yet".
   if (request.empty() || judging.answer.refusal() == Answer::UPGRADING)
     return std::move(judging.answer);
@@ -77,6 +78,7 @@ void on_tick(Table& table, const Context& context) {
   TypedTable rows(table);
   tend_bin(rows, context);
   tend_admissions(rows, context);
+  sweep_events(rows);
   if (TotalsRow totals = rows.totals(); totals.full() != context.is_full) {
     totals.set_full(context.is_full);
     rows.put(kTotalsKey, totals);

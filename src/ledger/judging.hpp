@@ -6,6 +6,7 @@
 #include "format/records.hpp"
 #include "ledger/rows.hpp"
 #include "ledger/table.hpp"
+#include "protocol/edit_keys.hpp"
 
 // What the parts of judge() share. Each `apply` gets a well-formed change, and refuses it before it
 // writes anything, or not at all.
@@ -56,6 +57,7 @@ struct Judging {
   const Context& context;
   const Change& change;
   Answer answer;
+  std::vector<EventRow> events;  // For the hooks, once it has been judged.
 
   Stamp stamp() const;
   template <typename... Args>
@@ -105,6 +107,19 @@ void tend_bin(TypedTable& rows, const Context& context);
 // How the key starts of an edit that follows so many others.
 Bytes next_rank(const Context& context, const MarkId& id, size_t edits);
 void add_edit(Judging& judging, const MarkId& id, const Bytes& key, const EditRow& edit);
+
+// events.cpp
+EventRow& announce(Judging& judging, protocol::EventType type, const MarkId& mark);
+void announce_edit(Judging& judging, const Edit& edit, const protocol::EditValues& before);
+void announce_incidents(Judging& judging, BytesView id, const RuleRow& before,
+                        const protocol::RuleProgress& after);
+void queue_events(Judging& judging);
+
+// hook_changes.cpp
+void apply(Judging& judging, const protocol::ChangeHook& change);
+void apply(Judging& judging, const Deliver& deliver);
+// From a superseded ledger, if it can be added here. Its events stay behind.
+void adopt_hook(Judging& judging, BytesView id, const HookRow& row);
 
 // rule_changes.cpp
 void apply(Judging& judging, const protocol::ChangeRule& change);

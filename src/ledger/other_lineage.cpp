@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "ledger/hook_rows.hpp"
 #include "ledger/judging.hpp"
 #include "protocol/restored_edits.hpp"
 
@@ -125,6 +126,8 @@ void apply(Judging& judging, const Absorb& absorb) {
       if (takes_releases) presume_released(judging, mark_in(key), purge->by());
     } else if (auto rule = row_under<RuleRow>(kRuleRows, 1, row)) {
       if (takes_releases) judging.rows.put(key, *rule);
+    } else if (auto hook = row_under<HookRow>(kHookRows, kHookIdBytes, row)) {
+      if (takes_releases) adopt_hook(judging, key.substr(kHookRows.size(), kHookIdBytes), *hook);
     } else if (key.starts_with(kAdmissionRows)) {
       // One that was founded apart may be a drill's.
       const std::string address = key.substr(kAdmissionRows.size());

@@ -14,6 +14,7 @@ void take_turn(Judging& judging, const protocol::ChangeRule& change, RuleRow rul
   turn.set_until_ms(now_ms + change.turn().for_ms());
   judging.rows.put(turn_key(change.id()), turn);
   if (!change.has_progress()) return;
+  announce_incidents(judging, change.id(), rule, change.progress());
   *rule.mutable_progress() = change.progress();
   rule.set_version(judging.context.entry);
   judging.rows.put(rule_key(change.id()), rule);

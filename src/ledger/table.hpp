@@ -73,10 +73,11 @@ struct Context {
   uint64_t rebuilt_after = 0;
   // Ledger time has run on one steady clock since this entry. Before it, it may have stood still.
   uint64_t steady_since = 0;
-  bool is_full = false;        // The table has outgrown some keeper's room for it.
-  bool is_overfull = false;    // It has outgrown twice that.
-  bool is_on_reserve = false;  // Full disks have only the room that was kept for releases.
-  uint64_t origin = 0;         // These two are as in Keepers.
+  uint64_t room_bytes = UINT64_MAX;  // The least that any keeper has for the table.
+  bool is_full = false;              // The table has outgrown some keeper's room for it.
+  bool is_overfull = false;          // It has outgrown twice that.
+  bool is_on_reserve = false;        // Full disks have only the room that was kept for releases.
+  uint64_t origin = 0;               // These two are as in Keepers.
   bool is_in_use = false;
   uint64_t ends_kept = UINT64_MAX;  // As in Options.
 };

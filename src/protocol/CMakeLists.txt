@@ -1,2 +1,2 @@
 tickrec_library(protocol FOLDERS bulk lookup remaking
-  LINKS tickrec_format tickrec_os TEST_LINKS tickrec_sim)
+  LINKS tickrec_format tickrec_http_client tickrec_os TEST_LINKS tickrec_sim)

@@ -15,6 +15,7 @@
 #include "base/log.hpp"
 #include "base/text.hpp"
 #include "format/object.hpp"
+#include "http/client/url.hpp"
 #include "os/address.hpp"
 #include "protocol/settings_file.hpp"
 
@@ -52,6 +53,14 @@ std::string name_from(Text text) {
 std::string not_empty(Text text) {
   if (text.empty()) fail(Cause::kInvalid, "it is empty; leave it out for the default");
   return text;
+}
+
+std::string page_from(Text text) {
+  if (text.empty()) return text;
+  std::ignore = http::origin_of(text, "it");
+  if (text.find_first_of("?#@|") != std::string::npos)
+    fail(Cause::kInvalid, "it may have only a host, a port and a path");
+  return boost::trim_right_copy_if(text, boost::is_any_of("/"));
 }
 
 fs::path folder_from(Text text) {
@@ -95,7 +104,7 @@ struct Key {
 constexpr bool kServers = true;
 
 // clang-format off
-const std::array<Key, 20> kKeys{{
+const std::array<Key, 21> kKeys{{
     {{"gateways", "HOST:PORT of one or more gateways"},
      [](Settings& s, Text t) { s.gateways = addresses(t); }, Form::kList},
     {{"recorders", "HOST:PORT of a few recorders, through which marks and the rest are found"},
@@ -123,6 +132,8 @@ const std::array<Key, 20> kKeys{{
      [](Settings& s, Text t) { s.advertise = address(t); }},
     {{"http", "HOST:PORT of a server's web page, API, metrics and health", kServers},
      [](Settings& s, Text t) { s.http = address(t); }},
+    {{"web_url", "Where people open the web page, for links (default: at each gateway)", kServers},
+     [](Settings& s, Text t) { s.web_url = page_from(t); }},
     {{"data", "A server's own folder", kServers},
      [](Settings& s, Text t) { s.data = folder_from(not_empty(t)); }, Form::kPath},
     {{"cache", "A folder for what can be fetched again"},

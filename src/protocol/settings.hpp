@@ -23,10 +23,11 @@ struct Settings {
   std::string zone;
   unsigned copies = 3;
 
-  os::Address listen;          // Empty: the role's default.
-  os::Address advertise;       // How others reach `listen`. Empty: see advertised().
-  os::Address http;            // A gateway's web page and API; another server's metrics and health.
-  std::filesystem::path data;  // A server's own folder.
+  os::Address listen;     // Empty: the role's default.
+  os::Address advertise;  // How others reach `listen`. Empty: see advertised().
+  os::Address http;       // A gateway's web page and API; another server's metrics and health.
+  std::string web_url;    // Where people open the web page, with no slash at its end. May be empty.
+  std::filesystem::path data;    // A server's own folder.
   std::filesystem::path cache;   // Shared by a machine's uplinks and commands. Safe to delete.
   std::filesystem::path unsent;  // Where a machine's uplinks keep what they could not send.
   uint64_t budget_bytes = 10'000'000'000;

@@ -46,6 +46,7 @@ int main(int argc, char** argv) {
       ->needs(fleet);
   app.add_option("--rooms", plan.rooms, "Of the fleet")->needs(fleet);
   app.add_option("--backlog", plan.backlog, "Its marks that await verification")->needs(fleet);
+  app.add_flag("--hooks", plan.has_hooks, "It has three, of which two fail")->needs(fleet);
   app.add_option("--head-start", plan.head_start_s, "Of its seeds and gateways, in seconds")
       ->needs(fleet);
   app.add_flag("--trace", trace, "Print every service's log, and each fault");

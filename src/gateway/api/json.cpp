@@ -105,10 +105,6 @@ std::string_view name_of(MarkSummary::State state) {
   return name_in({"held", "short", "unreachable", "lost", "released"}, state);
 }
 
-std::string_view name_of(format::MarkInfo::Origin origin) {
-  return name_in({"press", "command", "crash", "hang", "import"}, origin);
-}
-
 std::string_view name_of(format::Hold::Purpose purpose) {
   return name_in({"window", "widened", "shortcut", "aftermath", "lead-up", "clients", "splits"},
                  purpose);

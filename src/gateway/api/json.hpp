@@ -6,6 +6,7 @@
 #include "protocol/crash_stack.hpp"
 #include "protocol/gateway.pb.h"
 #include "protocol/mark_maker.hpp"
+#include "protocol/mark_names.hpp"
 
 // The gateway's answers as JSON. Commands and the HTTP API print the same, and docs/api.md has it.
 namespace tickrec::api {
@@ -29,7 +30,7 @@ std::string as_line(const protocol::SearchMarks::Reply& reply);
 Json groups_json(const protocol::SearchMarks::Reply& reply, size_t most_groups);
 
 std::string_view name_of(protocol::MarkSummary::State state);
-std::string_view name_of(format::MarkInfo::Origin origin);
+using protocol::name_of;
 std::string_view name_of(format::Hold::Purpose purpose);
 std::string_view name_of(format::Piece::Kind kind);
 

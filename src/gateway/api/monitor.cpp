@@ -52,6 +52,16 @@ void measure_presses(http::Metrics& metrics, const format::PressCounts& presses)
                     presses.waited_us() / 1e6);
 }
 
+void measure_hooks(http::Metrics& metrics, const gateway::Index& index) {
+  for (const protocol::HookState& hook : index.hooks()) {
+    const http::Metrics::Labels labels{{"hook", to_hex(hook.id())}};
+    metrics.gauge("hook_waiting", "Events that a hook has yet to deliver", hook.waiting(), labels);
+    metrics.gauge("hook_retrying", "Those of them that have failed", hook.retrying(), labels);
+    metrics.counter("hook_delivered", "Events that its receiver took", hook.delivered(), labels);
+    metrics.counter("hook_dropped", "Events that it had no room to keep", hook.dropped(), labels);
+  }
+}
+
 void measure(const gateway::Gateway& gateway, http::Metrics& metrics) {
   const GetStatus::Reply status = gateway.status();
   metrics.gauge("ledger_confirmed", "Whether it hears a quorum of the ledger",
@@ -63,6 +73,7 @@ void measure(const gateway::Gateway& gateway, http::Metrics& metrics) {
   metrics.gauge("diverged_marks", "Kept marks whose re-run diverged", gateway.diverged_marks());
   measure_presses(metrics, gateway.index().sessions().presses());
   measure_rooms(metrics, status);
+  measure_hooks(metrics, gateway.index());
   for (const protocol::RecorderStatus& recorder : status.recorders()) {
     const http::Metrics::Labels labels{{"recorder", to_hex(recorder.recorder().id())},
                                        {"machine", recorder.recorder().machine()}};

@@ -18,6 +18,7 @@ struct Backend {
 
 // Searching, describing and changing marks and sessions, and the operator's calls.
 void add_catalogue_routes(http::Site& site, const Backend& backend);
+void add_hook_routes(http::Site& site, const Backend& backend);
 // What is inside a recording: timelines, screenshots and, through a worker, re-runs.
 void add_recording_routes(http::Site& site, const Backend& backend);
 // The `drops` of `tickrec show --json`. Null if they cannot be had soon, since the rest of an

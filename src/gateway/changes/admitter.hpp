@@ -29,6 +29,7 @@ class Admitter {
 
   // Throws kRefused if this gateway may be a drill's, and kUnavailable if it cannot tell.
   os::Task<> require_admitted();
+  bool knows_it_is_admitted() const { return is_admitted(gateways_().front()); }
   os::Task<ledger::AdmitServer::Reply> admit_self(protocol::Caller caller);
   void name_waiting(protocol::GetStatus::Reply& status) const;
 

@@ -70,6 +70,7 @@ class Index {
   // The addresses of the cluster's servers (rule 30), each with the last snapshot that named it.
   const std::map<os::Address, uint64_t>& admitted() const { return admitted_; }
   bool is_ledger_full() const { return totals_.full(); }
+  const auto& hooks() const { return totals_.hooks(); }
   bool has_purges() const { return totals_.purged_marks() > 0; }
   // How many marks the ledger has purged that are not among marks().
   uint64_t forgotten_purges() const;

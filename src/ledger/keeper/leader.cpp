@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/log.hpp"
+#include "ledger/hook_rows.hpp"
 #include "ledger/judge.hpp"
 #include "ledger/leases.hpp"
 #include "ledger/row_value.hpp"
@@ -228,6 +229,8 @@ Entry Leader::make_entry(Batch& batch, const Recruiter& recruiter, bool ticks) {
   if (head.keepers().established() && clock.time_ms() / 5 * 4 > head.keepers().age_ms())
     head.mutable_keepers()->set_age_ms(clock.time_ms());
 
+  const auto totals = parse_row<TotalsRow>(Table(replica_.rows()).get(kTotalsKey).value_or(""));
+  const uint64_t table_bytes = replica_.rows().bytes() - event_bytes_in(totals);
   const Context context{
       .entry = clock.entry(),
       .time_ms = clock.time_ms(),
@@ -236,7 +239,8 @@ Entry Leader::make_entry(Batch& batch, const Recruiter& recruiter, bool ticks) {
       .bin_time_ms = static_cast<uint64_t>(options_.bin_time / std::chrono::milliseconds(1)),
       .rebuilt_after = head.keepers().lineage().rebuilt_after(),
       .steady_since = steady_since_,
-      .is_full = replica_.rows().bytes() > canvasser_.room_bytes(),
+      .room_bytes = canvasser_.room_bytes(),
+      .is_full = table_bytes > canvasser_.room_bytes(),
       .is_overfull = replica_.rows().bytes() / 2 > canvasser_.room_bytes(),
       .is_on_reserve = canvasser_.needs_a_reserve(),
       .origin = head.keepers().lineage().origin(),

@@ -3,6 +3,7 @@
 #include "base/log.hpp"
 #include "ledger/admission.hpp"
 #include "ledger/change_form.hpp"
+#include "ledger/hook_rows.hpp"
 #include "ledger/keeper/file_format.hpp"
 #include "ledger/reads.hpp"
 #include "ledger/recovery.hpp"
@@ -593,7 +594,12 @@ os::Task<ledger::Rebuild::Reply> Member::answer(Caller caller, ledger::Rebuild r
 os::Task<protocol::ReadLedger::Reply> Member::answer(Caller caller, protocol::ReadLedger request) {
   require_unfenced();
   const os::Time deadline = std::min(caller.gives_up, host_.loop.now() + ledger::Client::kTimeout);
-  return client_.read(std::move(request), (deadline - host_.loop.now()) * 7 / 8);
+  protocol::ReadLedger::Reply reply =
+      co_await client_.read(std::move(request), (deadline - host_.loop.now()) * 7 / 8);
+  for (protocol::LedgerRow& row : *reply.mutable_rows()) {
+    if (ledger::is_secret_key(row.key()) && !protocol::kServers.has(caller.role)) row.set_value("");
+  }
+  co_return reply;
 }
 
 os::Task<protocol::GetStanding::Reply> Member::answer(Caller, protocol::GetStanding request) {

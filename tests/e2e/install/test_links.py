@@ -5,7 +5,8 @@ from harness import SOURCE
 
 FOLDERS = ["bench", "docs", "examples", "games", "journal", "tests"]
 PAGES = [*SOURCE.glob("*.md"),
-         *(page for name in FOLDERS for page in (SOURCE / name).rglob("*.md"))]
+         *(page for name in FOLDERS for page in (SOURCE / name).rglob("*.md")
+           if "node_modules" not in page.parts)]
 
 
 def prose(page):

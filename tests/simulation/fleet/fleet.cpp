@@ -21,8 +21,8 @@ constexpr os::Duration kPerPacketBesideRooms = 1'000'000us / 2'000;
 
 }  // namespace
 
-Fleet::Fleet(sim::Universe& in, unsigned machine_count, os::Duration head_start)
-    : universe(in), packets(universe.wires.count_packets()) {
+Fleet::Fleet(sim::Universe& in, unsigned machine_count, os::Duration head_start, bool has_hooks)
+    : universe(in), packets(universe.wires.count_packets()), has_hooks_(has_hooks) {
   if (machine_count < 2 * kGateways)
     fail(Cause::kInvalid, "a fleet needs {} machines", 2 * kGateways);
   universe.timings_factor = kTimingsFactor;
@@ -74,7 +74,10 @@ void Fleet::add_servers(Machine& machine) {
   const auto gateway = [this, &machine](sim::Process& process) {
     const gateway::GatewayOptions options{
         .listen = machine.name + ":7400", .peers = settings_.gateways, .data = "/gateway"};
-    process.start<gateway::Gateway>(process.host(), options, process.gatekeeper());
+    auto& web = process.start<sim::Web>(process.host().loop,
+                                        std::bind_front(&Receivers::answer, &receivers));
+    auto& started = process.start<gateway::Gateway>(process.host(), options, process.gatekeeper());
+    if (has_hooks_) started.hooks().start_delivering(web, "https://" + machine.name);
   };
   machine.servers.push_back({machine.name, recorder});
   machine.servers.push_back({machine.name, worker});

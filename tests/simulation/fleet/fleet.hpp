@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/settings.hpp"
+#include "simulation/fleet/receivers.hpp"
 #include "simulation/studio.hpp"
 
 // A studio at full size, on one-core machines where each packet is dear (rule 41).
@@ -23,7 +24,8 @@ class Fleet {
  public:
   // All servers start within a second. Those of the seeds' and gateways' machines do so
   // `head_start` before the others.
-  Fleet(sim::Universe& universe, unsigned machine_count, os::Duration head_start);
+  Fleet(sim::Universe& universe, unsigned machine_count, os::Duration head_start,
+        bool has_hooks = false);
 
   // What every process is told. `machine` and `listen` are empty.
   const protocol::Settings& settings() const { return settings_; }
@@ -44,6 +46,7 @@ class Fleet {
 
   sim::Universe& universe;
   sim::Packets& packets;
+  Receivers receivers{universe};
   std::deque<Machine> machines;
 
  private:
@@ -51,6 +54,7 @@ class Fleet {
   void start(Node& node);
   void start_soon(Machine& machine, os::Duration delay);
 
+  const bool has_hooks_;
   protocol::Settings settings_;
   std::map<std::string, Machine*> by_name_;
   std::vector<os::Timer> starts_;

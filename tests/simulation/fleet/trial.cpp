@@ -50,6 +50,7 @@ class Trial {
                                         &Trial::burst,       &Trial::strike, &Trial::topple_leaders,
                                         &Trial::restart_all, &Trial::rebuild};
     start();
+    if (plan_.has_hooks) fleet_.receivers.add_hooks(fleet_.settings().gateways.front());
     for (auto phase = static_cast<size_t>(std::max(plan_.first_phase, Phase::kRest));
          phase <= static_cast<size_t>(plan_.last_phase); ++phase)
       (this->*kPhases.at(phase))();
@@ -59,6 +60,7 @@ class Trial {
             kPartOfRoomsMoved * plan_.rooms);
     check_lists();
     if (!destroyed_.empty()) check_copies();
+    if (plan_.has_hooks) check_events();
     for (const std::string& failure : fleet_.failures())
       verdict_.violations.push_back("a server stopped: " + failure);
     return verdict_;
@@ -253,6 +255,23 @@ class Trial {
     at_most("saved marks that a gateway does not list", most_unlisted, 0);
   }
 
+  // A backlog's events leave no faster than the receiver takes them.
+  void check_events() {
+    universe_.run_for(2min);
+    const Receivers& receivers = fleet_.receivers;
+    Times times;
+    for (const auto& [mark, saved] : traffic_.saved()) {
+      if (saved.time < receivers.added()) continue;
+      const size_t event = times.begin();
+      if (const auto told = receivers.told().find(mark); told != receivers.told().end())
+        times.end(event, told->second - saved.time);
+    }
+    fmt::print(out_, "events: {}; median {:.3f} s, 90% {:.3f}, 99% {:.3f}\n", times.size(),
+               times.quantile(0.5), times.quantile(0.9), times.quantile(0.99));
+    verdict_.reached["a hook was told"] = times.size() - times.failed();
+    at_most("saved marks that a hook was not told of", times.failed(), 0);
+  }
+
   // A minute after two recorders were destroyed. It takes the word only of holders themselves.
   void check_copies() {
     const auto is_destroyed = [this](const os::Address& at) { return destroyed_.contains(at); };
@@ -327,7 +346,7 @@ class Trial {
   const Plan plan_;
   std::FILE* const out_;
   sim::Universe universe_;
-  Fleet fleet_{universe_, plan_.machines, 1s * plan_.head_start_s};
+  Fleet fleet_{universe_, plan_.machines, 1s * plan_.head_start_s, plan_.has_hooks};
   std::map<std::string, Seen> seen_;
   Traffic traffic_{fleet_};
   std::set<os::Address> destroyed_;

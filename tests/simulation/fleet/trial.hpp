@@ -24,6 +24,7 @@ struct Plan {
   unsigned rooms = 200;
   unsigned backlog = 10'000;
   unsigned head_start_s = 0;         // Of the seeds and gateways.
+  bool has_hooks = false;            // They are added after the start.
   Phase first_phase = Phase::kRest;  // After the start, which is never left out.
   Phase last_phase = Phase::kFaults;
 };

@@ -41,6 +41,18 @@ TEST(AHundredMachines, AnswerSearchesWhileTheLeaderChanges) {
   EXPECT_THAT(run_trial(5, plan, stdout).violations, testing::IsEmpty());
 }
 
+TEST(AHundredMachines, TellAHookOfEveryMarkWhileTheLeaderChanges) {
+  log::set_level(log::Level::kOff);
+  const Plan plan{.machines = 100,
+                  .rooms = 20,
+                  .has_hooks = true,
+                  .first_phase = Phase::kLeaders,
+                  .last_phase = Phase::kLeaders};
+  Verdict verdict = run_trial(6, plan, stdout);
+  EXPECT_THAT(verdict.violations, testing::IsEmpty());
+  EXPECT_GT(verdict.reached["a hook was told"], 300U);
+}
+
 TEST(AThousandMachines, RecoverFromAnOutageAndARebuild) {
   EXPECT_EQ(expect_budgets_kept(4, "outage", "rebuild")["the ledger was rebuilt"], 1U);
 }
