@@ -167,7 +167,8 @@ void WorkingSet::collect(PageHashes& hashes, const StepTimes& times, bool has_id
   }
 
   // A full core has no time for scans, so marks go on there until what is guarded is protected.
-  replaces_marks_ = has_idle_time || open_pages <= kMostOpenPages;
+  // Before its first step, nothing was guarded.
+  replaces_marks_ = has_idle_time || (steps_on_ > 0 && open_pages <= kMostOpenPages);
   ++steps_on_;
   fit_guard(has_idle_time, most_lift);
   if (plan_to_protect(hashes) >= kPagesWorthProtecting)
@@ -182,7 +183,8 @@ bool WorkingSet::is_worth_starting(const PageHashes& hashes, const StepTimes& ti
   // Two steps, since one alone may be a level that loads.
   const bool is_outlasted = times.outlasted_marks_at > 0s && escape_debt_ > 0;
   if (times.outlasted_marks_at > 0s) escape_debt_ = kDebtOfEscape;
-  const Duration by_marks = std::min(std::exchange(last_by_marks_, times.by_marks), times.by_marks);
+  const Duration sure = times.is_rough ? 0s : times.by_marks;
+  const Duration by_marks = std::min(std::exchange(last_by_marks_, sure), sure);
   if (faults_are_slow_ || steps_to_wait_ > 0 || (!is_outlasted && by_marks < kDearMarks))
     return false;
 

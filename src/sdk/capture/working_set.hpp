@@ -15,6 +15,7 @@ struct StepTimes {
   // If it left its marks only for being long, how long it had been by then. Otherwise zero.
   Duration outlasted_marks_at{};
   Duration game{};
+  bool is_rough = false;  // Too few looks stand behind `by_marks` to leave the marks for it.
 };
 
 // Stands in for write marks in a room whose steps are long, and write much the same pages each

@@ -267,6 +267,23 @@ TEST_F(WorkingSetTest, OnAFullCoreItProtectsMoreAndThenLessAgain) {
   EXPECT_LE(room.capture.lift_time(), WorkingSet::kMostLift);
 }
 
+TEST_F(WorkingSetTest, OnAFullCoreMarksGoOnUntilTheWorldIsProtected) {
+  LongSteps room(1);
+  while (room.capture.has_idle_time()) {
+    room.capture.note_wait();
+    room.capture.begin_step();
+    room.capture.end_step();
+    room.capture.settle();
+  }
+  for (int step = 0; step < 30; ++step) {
+    const bool had_marks = room.capture.needs_marks();
+    const size_t open_pages = room.pages() - room.protected_pages();
+    ASSERT_TRUE(had_marks || open_pages < kPages * 3 / 4) << "step " << step;
+    room.run([&] { room.write_as_usual(); });
+    ASSERT_EQ(room.capture.settle(), room.truth());
+  }
+}
+
 TEST_F(WorkingSetTest, ItEndsOnceStepsAreShortIfItLeavesPartOfTheWorldOpen) {
   LongSteps& room = open_without_marks();
   room.check([&] { room.grow(kPages); });

@@ -41,6 +41,7 @@ constexpr Rule kOrdinaryRule{MarkAllowance::kMost, 10, 500us};
 // With idle time. The rest of 1.5 ms is for the escape, or else for listing the marks.
 constexpr Duration kBoundedAllowance = 1000us;
 constexpr Duration kBetweenBoundedLooks = 500us;
+constexpr uint8_t kStrideOfPhase = 159;  // The golden section of 256, which spreads them evenly.
 // That of a loop of stores. Ordinary code can pass for dense in three looks.
 constexpr double kFloodShare = 0.58;
 // For jobs that only other threads have run. Marks slow a typical game by no more.
@@ -127,7 +128,10 @@ void MarkAllowance::begin_step(Duration spent, bool has_idle_time, Duration end)
   faults_before_ = faults_ = capture::FaultAlarm::faults();
   give_way_to_any_debugger(nullptr);  // First, or its breakpoints would be covered by detours.
   stepping_ = MarkedCode::resume();
-  if (stepping_) look_in(first_look_ = time_to_spend(kMost - end));
+  // At a fixed time, looks would meet the same code in every step of a steady game.
+  phase_ += kStrideOfPhase;
+  first_look_ = time_to_spend(kMost - end) - kBetweenBoundedLooks * phase_ / 256;
+  if (stepping_) look_in(first_look_);
   give_way_to_any_debugger(nullptr);  // One that came before the timer was set.
 }
 
@@ -147,7 +151,8 @@ capture::StepTimes MarkAllowance::end_step() {
   stop_timer();
   if (share_.looks() == 0) return {.by_marks = added_};
   const Duration since_look = std::min(capture::thread_cpu_time() - looked_at_, next_look_);
-  return {.by_marks = added_.load() + part_of(since_look, share_.likely())};
+  return {.by_marks = added_.load() + part_of(since_look, share_.likely()),
+          .is_rough = share_.is_rough()};
 }
 
 bool MarkAllowance::give_way_to_any_debugger(ucontext_t* interrupted) {

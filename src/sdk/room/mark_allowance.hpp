@@ -66,6 +66,7 @@ class MarkAllowance {
   double share_in_jobs_ = 0;            // At this thread's last look at a job of its own.
   capture::Duration next_look_{};       // How long after that the timer is set for.
   capture::Duration first_look_{};      // In step_time_.
+  uint8_t phase_ = 0;                   // Of that look, in 256ths of the time over which it varies.
   capture::Duration step_time_{};       // Until the last look, less any stalls.
   std::atomic<capture::Duration> added_;  // By the time of the last look, or of the escape.
   std::atomic<uint64_t> escapes_ = 0;

@@ -24,6 +24,8 @@ class MarkShare {
   double looks() const { return looks_; }
   // Whether any look in the room's life has.
   bool has_found_marks() const { return usual_ > 0; }
+  // Whether likely() may be far out. A step with few looks has them all near its end.
+  bool is_rough() const { return looks_ < kLeastLooks || remembered_ < kLooksToBeSure; }
   // What this step's looks suggest, however few they are.
   double suspected() const { return sum_ / looks_; }
   // What it is safe to act on.
@@ -44,6 +46,7 @@ class MarkShare {
 
  private:
   static constexpr double kLooksRemembered = 256;  // A few seconds of a heavy room.
+  static constexpr double kLooksToBeSure = 64;
   // Above this a step must show it by itself, so that one flood does not make later steps escape.
   static constexpr double kMostUsual = 0.2;
   static constexpr double kLeastLooks = 3;  // Fewer have no spread to speak of.

@@ -29,6 +29,16 @@ TEST(MarkShare, DenseStepsDoNotMakeTheNextOneDense) {
   EXPECT_LE(likely_after(share, {0, 0, 0}), 0.2);
 }
 
+TEST(MarkShare, LooksAtOnlyTheEndsOfStepsAreNeverSure) {
+  MarkShare share;
+  likely_after(share, {0, 0, 0.6});
+  EXPECT_TRUE(share.is_rough());
+  for (int step = 0; step < 1000; ++step) likely_after(share, {0.6});
+  EXPECT_TRUE(share.is_rough());
+  likely_after(share, {0, 0.3, 0});
+  EXPECT_FALSE(share.is_rough());
+}
+
 TEST(MarkShare, CautionIsGreatestInAYoungRoomAndFadesWhereLooksFindNoMarks) {
   MarkShare share;
   EXPECT_EQ(likely_after(share, {0}), 0);
