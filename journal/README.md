@@ -84,6 +84,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Sending a recipe in place of a first base](recipes.md)
 - [Short rooms under overload](short-rooms.md)
 - [What a young press waits for](young-presses.md)
+- [Why a holder is slow, and what replacing one costs](slow-holders.md)
 - [Holds that name ranges](range-holds.md)
 - [One loop for a hold](one-loop-for-a-hold.md)
 - [A heavy room's shortcut, in time](large-shortcuts.md)

@@ -23,7 +23,7 @@ A trace of every call showed three reasons why it took five times that.
 | Seen | Change |
 |---|---|
 | An uplink's loop stood still while its rescue files were written. Placement, three handshakes and the build came only after that, so holders began once the room had packed, and not beside it | They overlap the writing, and so are mostly over before the room can be pressed |
-| A holder's recorder ran for 190 ms and waited for its core for 1,400. It had half the weight of its worker, and does half of the work | It has the press's priority for a second |
+| A holder's recorder ran for 190 ms and waited for its core for 1,400. It had half the weight of its worker, and does half of the work | It has the press's priority for a second. [A later change](slow-holders.md) raised that |
 | Bases that were being made in idle time paused only once the press's own keys were asked for, and never on the room's machine | They pause whenever sent ones would, for their room's first 10 s |
 
 Two presses in each of three runs, in turn, at a load of 66 to 81: the answers came 2.4 s after the start on average before, and 1.8 after. The changes were not timed apart.

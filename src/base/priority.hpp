@@ -1,12 +1,14 @@
 #pragma once
 
+#include <chrono>
+
 namespace tickrec {
 
 // A step then gets three quarters of a core that it shares with one such process. More than this
 // made acknowledgements slower, and steps no more punctual (journal/giving-way.md).
 constexpr int kNicenessBesideSteps = 5;
 
-// For an uplink, a recorder or a worker that a tester is waiting for.
+// For an uplink or a worker that a tester is waiting for.
 constexpr int kNicenessOfPress = 2;
 
 // For workers, which must leave the core to recorders and uplinks too (journal/scheduler.md).
@@ -22,5 +24,11 @@ bool set_session_niceness(int niceness);
 
 // The same, to `by` less than this process's own niceness.
 bool raise_session(int by);
+
+// Sets this thread's policy and niceness, which those that it starts inherit. From Linux 6.12 on,
+// one with shorter turns gets no more of a full core, but waits less for it. 0 is the usual turn.
+void set_scheduling(int policy, int niceness, std::chrono::nanoseconds turn);
+// For a server whose work comes in small parts. Call it before starting threads.
+void take_short_turns();
 
 }  // namespace tickrec

@@ -1,3 +1,5 @@
+#include <ctime>
+
 #include "base/computer.hpp"
 #include "base/log.hpp"
 #include "base/log_output.hpp"
@@ -9,6 +11,7 @@
 #include "http/site.hpp"
 #include "http/usage_metrics.hpp"
 #include "protocol/press_lock.hpp"
+#include "recorder/priority.hpp"
 #include "recorder/recorder.hpp"
 
 namespace tickrec::cli {
@@ -40,8 +43,11 @@ std::string kernel_name(const protocol::Settings& settings) {
   return "kernel-" + format::object_id(boot_id()).hex().substr(0, 12);
 }
 
-bool set_priority(bool is_raised) {
-  return raise_session(is_raised ? kNicenessBesideSteps - kNicenessOfPress : 0);
+bool set_priority(bool is_raised) { return raise_session(is_raised ? kNicenessBesideSteps : 0); }
+
+os::Duration cpu_time() {
+  static_assert(CLOCKS_PER_SEC == std::micro::den);
+  return std::chrono::microseconds(std::clock());
 }
 
 struct RunRecorder {
@@ -50,10 +56,12 @@ struct RunRecorder {
   Exit run(Context& context) const {
     keep_freed_buffers();
     give_way_to_steps();
+    take_short_turns();
     reap_orphans_if_first();
     const protocol::Settings& settings = context.settings();
     protocol::Gatekeeper gatekeeper(context.host().loop, settings.credentials.authority);
     const std::string kernel = kernel_name(settings);
+    recorder::Priority priority(context.host().loop, set_priority, cpu_time);
     recorder::Recorder recorder(
         context.host(),
         {.listen = settings.listen.empty() ? kDefaultAddress : settings.listen,
@@ -66,7 +74,7 @@ struct RunRecorder {
          .data = settings.data,
          .uplinks_cache = protocol::uplinks_cache(settings.cache),
          .notes = settings.cache / "recorders",
-         .set_priority = set_priority,
+         .on_press = [&] { priority.note_press(); },
          .budget_bytes = settings.budget_bytes,
          .mark_share = settings.mark_share,
          .start_share = settings.start_share,

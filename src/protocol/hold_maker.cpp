@@ -1,6 +1,7 @@
 #include "protocol/hold_maker.hpp"
 
 #include <algorithm>
+#include <span>
 
 #include "base/log.hpp"
 #include "base/text.hpp"
@@ -90,12 +91,13 @@ class Round {
 
  private:
   // A mark is listed from its first copy, and its last holder may not have heard of a release yet.
+  // That one has only just said what it knows, and is the slowest to ask.
   os::Task<> ask_for_release() {
     if (result_.is_released || host_.loop.now() - kTimeToRelease < first_held_) co_return;
     Keep again;
     *again.mutable_hold() = order_.hold;
     os::Group<os::Address, Keep::Reply> calls(host_.loop);
-    for (const RecorderInfo& holder : result_.holders)
+    for (const RecorderInfo& holder : std::span(result_.holders).first(result_.holders.size() - 1))
       calls.add(holder.address(), call(host_, holder.address(), again, kReleaseWait));
     while (auto finished = co_await calls.next()) {
       os::Outcome<Keep::Reply>& reply = finished->outcome;
@@ -305,18 +307,14 @@ class Round {
     if (!is_owed(candidate) || !another_may_be_faster()) return os::kNever;
     const os::Time now = host_.loop.now();
     const bool alone = result_.holders.size() + 1 >= order_.copies;
-    const auto late_at = [&](os::Duration least) {
-      return candidate.asked_at +
-             host_.detector.slow_after(candidate.info.address(), least, longest_hold_, alone);
-    };
-    const os::Time slow_at = late_at(kPatiencesOfSlow * order_.patience);
+    const os::Time slow_at =
+        candidate.asked_at + host_.detector.slow_after(candidate.info.address(),
+                                                       kPatiencesOfSlow * order_.patience,
+                                                       longest_hold_, alone);
     if (!candidate.is_hedged) {
       os::Time hedge_at = slow_at;
-      if (alone && order_.hedge_after) {
-        const os::Time early =
-            candidate.asked_at + std::max(*order_.hedge_after, longest_hold_ * 3 / 2);
-        hedge_at = std::min(slow_at, order_.hedges_early ? early : late_at(*order_.hedge_after));
-      }
+      if (alone && order_.hedge_after)
+        hedge_at = std::min(slow_at, candidate.asked_at + time_to_hedge(candidate));
       if (now < hedge_at) return hedge_at;
       if (!host_.budget.take_hedge()) return now + kRetry;
       candidate.state = State::kStalled;
@@ -327,6 +325,14 @@ class Round {
     if (host_.detector.health(candidate.info.address()) != os::Health::kBusy)
       report_trouble(candidate);
     return os::kNever;
+  }
+
+  // That recorder's own lag is no excuse here: it is the usual reason why another is quicker.
+  os::Duration time_to_hedge(const Candidate& last) const {
+    if (order_.hedges_early) return std::max(order_.hedge_after.value(), longest_hold_ * 3 / 2);
+    const os::Duration delay = host_.loop.lag() + host_.network.round_trip(last.info.address());
+    return std::max(order_.hedge_after.value(), host_.timings.outlier_factor * longest_hold_) +
+           2 * delay;
   }
 
   bool another_may_be_faster() const {

@@ -420,6 +420,24 @@ TEST_F(HoldMaker, AsksAFourthEarlyIfTheBudgetAllowsAndCallsThatNoTrouble) {
   EXPECT_THAT(machines(make()), UnorderedElementsAre("a", "b", "slow"));
 }
 
+TEST_F(HoldMaker, AsksAFourthNoLaterForALastRecorderThatSaysItLags) {
+  for (const char* name : {"a", "b"}) add(name);
+  ScriptedRecorder& slow = add("slow");
+  slow.sync_time = 600ms;
+  slow.server.describe_with([](os::Condition& condition) { condition.lag = 200ms; });
+  add("c");
+  order.hedge_after = 150ms;
+  EXPECT_THAT(machines(make()), UnorderedElementsAre("a", "b", "c"));
+}
+
+TEST_F(HoldMaker, AfterALongWaitAsksOnlyTheEarlierHoldersOfARelease) {
+  for (const char* name : {"a", "b"}) add(name);
+  add("slow").sync_time = 600ms;
+  const os::Time began = maker.host().loop.now();
+  EXPECT_TRUE(make().held());
+  EXPECT_LT(maker.host().loop.now() - began, 700ms);
+}
+
 TEST_F(HoldMaker, BelievesThatATokenIsBadOnlyIfSeveralSaySoAndNoneAcceptsIt) {
   const auto deny = [](ScriptedRecorder& recorder) {
     recorder.refusals = 1000;

@@ -144,7 +144,8 @@ class ObjectSender::Making {
 
 template <typename Request>
 os::Task<KeysToMake> ObjectSender::keys_to_make(const Request& request,
-                                                const typename Request::Reply& reply) {
+                                                const typename Request::Reply& reply,
+                                                bool replaces_a_holder) {
   KeysToMake keys;
   const format::SessionInfo& session = session_of(request);
   if (!reply.remakes() || !would_have_made(session, session.world_bytes())) co_return keys;
@@ -154,7 +155,8 @@ os::Task<KeysToMake> ObjectSender::keys_to_make(const Request& request,
     const std::vector<Bytes> manifest = co_await source_(std::move(root));
     if (!manifest.front().empty()) keys.add(piece, manifest.front(), reply.missing());
   }
-  co_return would_have_made(session, keys.bytes()) ? keys : KeysToMake();
+  const MakingCosts costs = replaces_a_holder ? making_costs_.for_one_copy() : making_costs_;
+  co_return !has_recipe_failed_ && costs.favour_making(session, keys.bytes()) ? keys : KeysToMake();
 }
 
 os::Task<bool> ObjectSender::remake(os::Address to, Remake request, os::Duration timeout) {
@@ -173,7 +175,7 @@ void ObjectSender::note_failed_recipe() {
 os::Task<> ObjectSender::prepare(os::Address to, Store request, os::Duration timeout) {
   request.set_session_key(session_key_);
   const Store::Reply reply = co_await send(to, request);
-  const KeysToMake keys = co_await keys_to_make(request, reply);
+  const KeysToMake keys = co_await keys_to_make(request, reply, false);
   if (!keys.empty()) co_await remake(to, keys.request(request.session()), timeout);
 }
 
@@ -201,7 +203,8 @@ os::Task<typename Request::Reply> ObjectSender::send(os::Address to, Request& re
   // A last reply may wait for a sync, which says nothing of the link.
   if (!may_wait_for_sync(request) || !reply.missing().empty()) {
     pacer_.measure(to, bytes, host_.loop.now() - sent_at,
-                   {lane, pacer_.delivered_to(to) - delivered});
+                   {lane, pacer_.delivered_to(to) - delivered},
+                   host_.loop.lag() + host_.detector.condition(to).lag);
   }
   if constexpr (std::is_same_v<Request, Store>) {
     if (reply.quiet()) pacer_.end_rest();
@@ -239,7 +242,8 @@ class ObjectSender::Delivery {
     sendable_ = guess_sizes(request_);
     bytes_ = bytes_left();
     if (may_borrow_ && bytes_ >= kLargeBytes) pacer_.probe();
-    KeysToMake keys = co_await sender_.keys_to_make(request_, reply_);
+    const bool replaces_a_holder = may_borrow_ && urgency_ == Urgency::kAwaited;
+    KeysToMake keys = co_await sender_.keys_to_make(request_, reply_, replaces_a_holder);
     making_.emplace(sender_, to_, request_, std::move(keys), urgency_);
     if (urgency_ != Urgency::kAwaited) pause_left_ = longest_pause(bytes_);
     pauses_end_ = loop_.now() + kOldestToPause;
@@ -475,9 +479,9 @@ os::Task<Keep::Reply> ObjectSender::deliver(os::Address to, Keep request, Urgenc
   return converse(std::move(to), std::move(request), urgency, std::move(on_progress));
 }
 
-os::Task<bool> ping(os::Host& host, os::Address to, os::Duration timeout) {
+os::Task<bool> ping(os::Host& host, os::Address to, os::Duration timeout, os::Lane lane) {
   const Ping request;
-  const auto reply = co_await os::attempt(call(host, std::move(to), request, timeout));
+  const auto reply = co_await os::attempt(call(host, std::move(to), request, timeout, lane));
   co_return static_cast<bool>(reply);
 }
 

@@ -72,7 +72,8 @@ class ObjectSender {
   os::Task<typename Request::Reply> converse(os::Address to, Request request, Urgency urgency,
                                              OnProgress on_progress);
   template <typename Request>
-  os::Task<KeysToMake> keys_to_make(const Request& request, const typename Request::Reply& reply);
+  os::Task<KeysToMake> keys_to_make(const Request& request, const typename Request::Reply& reply,
+                                    bool replaces_a_holder);
   template <typename Request>
   os::Task<typename Request::Reply> send(os::Address to, Request& request, unsigned lane = 0);
 
@@ -87,6 +88,7 @@ class ObjectSender {
 };
 
 // Whether a recorder answers in time. It also keeps the connection warm.
-os::Task<bool> ping(os::Host& host, os::Address to, os::Duration timeout);
+os::Task<bool> ping(os::Host& host, os::Address to, os::Duration timeout,
+                    os::Lane lane = os::Lane::kUrgent);
 
 }  // namespace tickrec::protocol

@@ -18,6 +18,8 @@ constexpr size_t kMostBytes = 2 * limits::kMiB;
 // A press that comes to a recorder finds a turn of each of its other rooms ahead of it.
 constexpr size_t kMostSpreadBytes = 512 * limits::kKiB;
 constexpr size_t kSlowTurns = 4;
+// Lags are the worst of late, so the link is never taken to be quicker than this many times.
+constexpr int kMostLagFactor = 8;
 constexpr int kRestPerTurn = 7;
 // If this machine's own link is wide, that between its sites probably is too.
 constexpr size_t kFirstWideWindow = 4 * limits::kMiB;
@@ -139,15 +141,18 @@ size_t Pacer::message_bytes(const os::Address& to, Urgency urgency) const {
   return window_to(to) / lanes_to(to);
 }
 
-// While many upload at once, turns are slow because of busy cores and disks. Short ones then leave
-// room for others, but only delay an awaited upload, unless the link itself may be narrow.
+// Turns may be slow because of busy cores and disks, as when many upload at once. Short ones then
+// leave room for others, but only delay an awaited upload, unless the link itself may be narrow.
 size_t Pacer::turn_bytes(Urgency urgency) const {
-  if (!spreading()) return turn_bytes_;
-  if (urgency != Urgency::kAwaited) return std::min(turn_bytes_, kMostSpreadBytes);
-  return has_been_wide_ ? kMostBytes : turn_bytes_;
+  if (urgency == Urgency::kAwaited)
+    return spreading() && has_been_wide_ ? kMostBytes : awaited_bytes_;
+  return spreading() ? std::min(turn_bytes_, kMostSpreadBytes) : turn_bytes_;
 }
 
-void Pacer::probe() { turn_bytes_ = std::min(turn_bytes_, kNarrowBytes); }
+void Pacer::probe() {
+  turn_bytes_ = std::min(turn_bytes_, kNarrowBytes);
+  awaited_bytes_ = std::min(awaited_bytes_, kNarrowBytes);
+}
 
 bool Pacer::is_slow_for(size_t bytes) const {
   return fitting_bytes_ < kMostBytes / 2 && bytes > kSlowTurns * fitting_bytes_;
@@ -182,7 +187,8 @@ void Pacer::fit_window(const os::Address& to, size_t bytes, os::Duration took, u
     peer.window = std::clamp(fitting, kFewestBytes, kMostWindow);
 }
 
-void Pacer::measure(const os::Address& to, size_t bytes, os::Duration took, Company company) {
+void Pacer::measure(const os::Address& to, size_t bytes, os::Duration took, Company company,
+                    os::Duration lag) {
   Peer& peer = peers_[to];
   // A short message says more about the round trip than about the link's width.
   if (bytes < kFewestBytes / 2) return bound_round_trip(peer, took);
@@ -194,9 +200,14 @@ void Pacer::measure(const os::Address& to, size_t bytes, os::Duration took, Comp
     fit_window(to, bytes, took, company.lane);
     if (has_near_peer_) return;  // They tell of this machine's own link.
   }
-  const size_t fitting = fitting_bytes_ = bytes * kTurn.count() / sending.count();
+  const auto in_a_turn = [&](os::Duration time) -> size_t {
+    return bytes * kTurn.count() / time.count();
+  };
+  const size_t fitting = fitting_bytes_ =
+      in_a_turn(std::max(sending - lag, sending / kMostLagFactor));
   has_been_wide_ = has_been_wide_ || fitting >= kNarrowBytes;
-  turn_bytes_ = std::clamp(std::min(fitting, 2 * turn_bytes_), kFewestBytes, kMostBytes);
+  turn_bytes_ = std::clamp(std::min(in_a_turn(sending), 2 * turn_bytes_), kFewestBytes, kMostBytes);
+  awaited_bytes_ = std::clamp(std::min(fitting, 2 * awaited_bytes_), kFewestBytes, kMostBytes);
   if (fitting >= kNarrowBytes) slow_to_.clear();
   if (fitting < kNarrowBytes && !link_is_narrow()) slow_to_.insert(to);
 }

@@ -81,8 +81,10 @@ class Pacer {
     unsigned lane;
     uint64_t bytes;  // By how much delivered_to() grew meanwhile.
   };
-  // Takes note of how long a call took that carried `bytes` of objects, or none.
-  void measure(const os::Address& to, size_t bytes, os::Duration took, Company company = {});
+  // Takes note of how long a call took that carried `bytes` of objects, or none. Up to `lag` of
+  // that may have been a wait for a core at either end, which says nothing of the link.
+  void measure(const os::Address& to, size_t bytes, os::Duration took, Company company = {},
+               os::Duration lag = {});
   uint64_t delivered_to(const os::Address& to) const;
   // As in os::Network. Only this can make a peer far.
   void note_round_trip(const os::Address& to, os::Duration round_trip);
@@ -116,7 +118,8 @@ class Pacer {
   os::Loop& loop_;
   std::list<Place> places_;  // In order of arrival.
   size_t turn_bytes_ = 256 * limits::kKiB;
-  size_t fitting_bytes_ = SIZE_MAX;  // What a turn would have carried, at the last one's speed.
+  size_t awaited_bytes_ = turn_bytes_;  // Such a turn is not shortened for busy cores.
+  size_t fitting_bytes_ = SIZE_MAX;     // What a turn would have carried, at the link's last speed.
   bool has_been_wide_ = false;
   std::map<os::Address, Peer> peers_;
   bool has_near_peer_ = false;

@@ -97,6 +97,18 @@ TEST_F(PacerTest, AnAwaitedUploadTakesLongTurnsInACrowdButNotOnANarrowLink) {
   EXPECT_GT(pacer.turn_bytes(Urgency::kAwaited), 10 * pacer.turn_bytes());
 }
 
+TEST_F(PacerTest, WaitsForCoresShortenOnlyTurnsThatNobodyAwaitsAndMakeNoLinkNarrow) {
+  for (const char* to : {"a", "b"}) {
+    pacer.measure(to, 0, 1ms);
+    pacer.measure(to, 250'000, 101ms, {}, 90ms);
+  }
+  EXPECT_FALSE(pacer.link_is_narrow());
+  EXPECT_EQ(pacer.turn_bytes(), 125'000);
+  EXPECT_EQ(pacer.turn_bytes(Urgency::kAwaited), 1'000'000);
+  for (const char* to : {"a", "b"}) pacer.measure(to, 250'000, 1s, {}, 5s);
+  EXPECT_TRUE(pacer.link_is_narrow());
+}
+
 TEST_F(PacerTest, OnlyMuchOnASlowLinkIsWorthBorrowing) {
   pacer.measure("a", 0, 1ms);
   pacer.measure("a", 250'000, 2ms);

@@ -16,7 +16,6 @@
 #include "recorder/member/enroller.hpp"
 #include "recorder/member/keepers_note.hpp"
 #include "recorder/member/member.hpp"
-#include "recorder/remaking/press_priority.hpp"
 #include "recorder/repair/bin_thinner.hpp"
 #include "recorder/repair/borrower.hpp"
 #include "recorder/repair/gatewayless_repair.hpp"
@@ -431,6 +430,7 @@ class Recorder::Service {
     const bool gives_way = request.hold().purpose() >= format::Hold::SHORTCUT && is_bulky(request);
     const bool is_awaited = request.hold().purpose() <= format::Hold::SHORTCUT && !request.repair();
     const bool is_new_mark = request.hold().purpose() == format::Hold::WINDOW && !request.repair();
+    if (is_new_mark && options_.on_press) options_.on_press();
     const HoldId hold(request.hold().id());
     if (!request.saved_window().empty())
       enroller_->note_saved(MarkId(request.hold().mark().id()), HoldId(request.saved_window()));
@@ -443,7 +443,6 @@ class Recorder::Service {
     reply.set_build_has_diverged(has_diverged);
     reply.set_settling(store_->is_settling(reporters_->all_failing()));
     if (is_awaited && !reply.missing().empty()) awaited_.note(reply.missing_size());
-    if (is_new_mark && !reply.missing().empty()) priority_.raise();
     if (is_new_mark && reply.answer() == protocol::Keep::Reply::HELD)
       start_fetcher_->follow(session, hold);
     if (borrow) borrower_->borrow(session, to_ids<ObjectId>(reply.missing()));
@@ -471,7 +470,7 @@ class Recorder::Service {
     os::Scope beside(host_.loop);
     if (request.is_awaited()) {
       beside.spawn(awaited_.note_until_cancelled());
-      priority_.raise();
+      if (options_.on_press) options_.on_press();
     }
     const os::Duration time_to_get_ready = Remaker::time_to_get_ready(request);
     protocol::Remake::Reply reply =
@@ -723,7 +722,6 @@ class Recorder::Service {
   os::Turnstile follow_ups_;
   BulkSenders bulk_senders_{host_.loop};
   AwaitedTransfers awaited_{host_, options_.uplinks_cache};
-  PressPriority priority_{host_.loop, options_.set_priority};
 
   std::optional<Store> store_;
   std::optional<Scrubber> scrubber_;

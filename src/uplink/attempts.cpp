@@ -23,8 +23,8 @@ constexpr os::Duration kFirstBasePatience = 300ms;
 // And it would need the whole world again. A ping queues behind megabytes of that on a full core.
 constexpr os::Duration kPatiencePerWorldByte = 15ns;
 constexpr os::Duration kLongestPatience = 1s;
-// To make or receive, hash and sync what a recorder lacks.
-constexpr os::Duration kReplacingPerByte = 10ns;
+// To make or receive, hash and sync a hold's bytes, of which a spare with the room's map has half.
+constexpr os::Duration kReplacingPerByte = 5ns;
 // Once one recorder has a withdrawal, the gateways pass it on.
 constexpr int kWithdrawalRounds = 5;
 // Of a share, for the shortcuts of a flooder's last marks. Recorders keep as much for everyone's.

@@ -223,24 +223,18 @@ TEST(FirstBase, IsNotMadeInIdleTimeWhileAPressHasTheMachineButIsNotSentForThat) 
   EXPECT_LT(rig.bytes_sent, 2 * kFewBytes);
 }
 
-TEST(FirstBase, RaisesItsRecorderOnlyWhileAPressWaitsForIt) {
+TEST(FirstBase, RaisesItsRecorderOnlyForAPress) {
   YoungRoom rig;
-  std::vector<bool> changes;
-  rig.recorder_options.set_priority = [&](bool is_raised) {
-    changes.push_back(is_raised);
-    return changes.size() != 2;  // As when Linux finds it one too many.
-  };
+  int requests = 0;
+  rig.recorder_options.on_press = [&] { ++requests; };
   rig.start_recorder("r0:1");
   rig.universe.run_for(3s);
-  rig.let_other_rooms_end_young();
   rig.start_uplink();
   rig.play(3s);
-  EXPECT_THAT(changes, testing::IsEmpty());
+  EXPECT_GT(rig.workers.front()->keys_made, 0);
+  EXPECT_EQ(requests, 0);
   rig.answer_to(rig.press());
-  EXPECT_THAT(changes, testing::ElementsAre(true));
-  rig.play(3s);
-  rig.answer_to(rig.press());
-  EXPECT_THAT(changes, testing::ElementsAre(true, false, false));
+  EXPECT_GT(requests, 0);
   rig.recorders.clear();
 }
 
@@ -266,6 +260,21 @@ TEST(FirstBase, IsMadeByAHolderThatReplacesAnother) {
   rig.answer_to(second);
   rig.expect_saved(second);
   EXPECT_LT(rig.bytes_sent, kBaseBytes / 4);
+}
+
+TEST(FirstBase, IsSentToAPresssReplacementIfOneCopyIsQuickerThanMakingIt) {
+  YoungRoom rig;
+  rig.options.time_per_sent_byte = 17ns;
+  rig.add_machine(true);
+  rig.universe.run_for(3s);
+  rig.start_uplink();
+  rig.play(25s);
+  ASSERT_LT(rig.bytes_sent, kBaseBytes / 4);
+  rig.recorders.erase(rig.answer_to(rig.press()).holders.front());
+  const MarkId mark = rig.press();
+  rig.answer_to(mark);
+  rig.expect_saved(mark);
+  EXPECT_GT(rig.bytes_sent, kBaseBytes / 2);
 }
 
 TEST(FirstBase, OfAnUnmarkedShortRoomIsMadeOnlyForAReader) {

@@ -193,15 +193,17 @@ os::Task<> RecorderPool::fall_back() {
   changed_.notify();
 }
 
-// The first packets to an idle peer can be slow, and a failover has no time for a handshake.
+// The first packets to an idle peer can be slow, and a failover has no time for a handshake. It
+// needs both connections.
 os::Task<> RecorderPool::keep_spare_warm() {
-  while (true) {
+  for (bool is_bulk = false;; is_bulk = !is_bulk) {
     const os::Duration pause = kWarmInterval / 2 + session_.host.random.up_to(kWarmInterval / 2);
     co_await os::sleep(session_.loop(), session_.host.budget.paced(pause));
     const std::vector<RecorderInfo> recorders = healthy();
     if (recorders.size() <= session_.options.copies) continue;
     const os::Address spare = recorders[session_.options.copies].address();
-    if (!co_await protocol::ping(session_.host, spare, 2s)) note_trouble(spare);
+    const os::Lane lane = is_bulk ? os::Lane::kBulk : os::Lane::kUrgent;
+    if (!co_await protocol::ping(session_.host, spare, 2s, lane)) note_trouble(spare);
     // The next in line may have more room.
     if (protocol::is_loaded(session_.host.detector, spare))
       std::ranges::stable_partition(

@@ -10,9 +10,11 @@ namespace tickrec::protocol {
 
 // Weighs having keys of step 0 made against sending them.
 struct MakingCosts {
-  uint64_t build_bytes = 0;  // With the recipe's other files.
-  os::Duration time_per_sent_byte{};
+  uint64_t build_bytes = 0;           // With the recipe's other files.
+  os::Duration time_per_sent_byte{};  // For three copies from one core.
 
+  // For a person who waits for one, which takes its time at each end in turn.
+  MakingCosts for_one_copy() const { return {build_bytes, time_per_sent_byte * 2 / 3}; }
   bool favour_making(const format::SessionInfo& session, uint64_t key_bytes) const;
 };
 

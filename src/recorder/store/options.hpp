@@ -20,9 +20,9 @@ struct RecorderOptions {
   std::vector<os::Address> gateways;  // Any one will do: each names the others.
   std::vector<os::Address> seeds;     // Other recorders, to be met even if no gateway answers.
   os::Path data;
-  os::Path uplinks_cache;  // As this machine's uplinks have it. May be empty.
-  os::Path notes;          // Apart from `data`: see KeepersNote. May be empty.
-  std::function<bool(bool is_raised)> set_priority;  // See PressPriority. May be empty.
+  os::Path uplinks_cache;          // As this machine's uplinks have it. May be empty.
+  os::Path notes;                  // Apart from `data`: see KeepersNote. May be empty.
+  std::function<void()> on_press;  // Optional. For each request that a tester waits for.
   uint64_t budget_bytes = 0;
   double mark_share = 0.5;
   double start_share = 1;  // Of what marks leave of their share, for marked sessions' starts.

@@ -12,6 +12,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/priority.hpp"
 #include "base/quota_pacer.hpp"
 #include "sdk/capture/mapping.hpp"
 
@@ -22,17 +23,7 @@ namespace {
 // and still gets its full share. Work that must be done by the next step keeps the usual ones, or
 // it would queue behind every uplink and re-run. Failure only loses these preferences.
 void become_background(int niceness) {
-  struct {
-    uint32_t size = sizeof *this;
-    uint32_t policy = SCHED_BATCH;
-    uint64_t flags = 0;
-    int32_t niceness = 0;
-    uint32_t priority = 0;
-    uint64_t slice_ns = 0;
-    uint64_t deadline_ns = 0;
-    uint64_t period_ns = 0;
-  } attributes{.niceness = nice(0) + niceness, .slice_ns = niceness > 0 ? 5'000'000U : 0};
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
+  set_scheduling(SCHED_BATCH, nice(0) + niceness, std::chrono::milliseconds(niceness > 0 ? 5 : 0));
 }
 
 class SignalStack {

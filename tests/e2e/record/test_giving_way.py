@@ -29,8 +29,20 @@ def test_uplinks_and_recorders_are_nicer_than_a_room(shared_cluster):
     room.stop()
 
 
-@pytest.mark.skipif(not Path("/proc/self/autogroup").exists(),
-                    reason="this kernel gives sessions no niceness")
+needs_sessions = pytest.mark.skipif(not Path("/proc/self/autogroup").exists(),
+                                    reason="this kernel gives sessions no niceness")
+
+
+@needs_sessions
+def test_a_quiet_recorders_session_has_the_priority_of_steps(make_cluster):
+    recorder = make_cluster(recorders=1).recorders[0].process.pid
+    assert os.getsid(recorder) == recorder
+    group = Path(f"/proc/{recorder}/autogroup")
+    wait_until(lambda: int(group.read_text().split()[-1]) == max(0, niceness(recorder) - 5),
+               "its session is raised")
+
+
+@needs_sessions
 def test_an_uplinks_session_is_nice_except_while_a_press_waits(make_cluster):
     cluster = make_cluster(recorders=3)
     cluster.recorders[0].kill()
