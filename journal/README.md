@@ -55,6 +55,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [A server's loading steps leave their marks early](early-escape.md)
 - [OpenArena keeps the 2 ms only on a quiet machine](openarena-and-2-ms.md)
 - [The 2 ms as a bound, while there is idle time](bounded-step.md)
+- [Why light rooms scanned their worlds](light-rooms-and-scans.md)
 - [A server's OpenMP and TBB loops on lanes](parallel-loops.md)
 - [Attaching a debugger to a room that has write marks](attaching-a-debugger.md)
 - [Giving way to a step](giving-way.md)

@@ -29,6 +29,10 @@ On a busy shared machine. An empty loop costs the tick thread 18 µs with OpenMP
 The reviewer's 150 frames took 8.2 to 8.9 s of processor time recorded, and 9.7 to 12.5 s plain, where idle threads spin. They ran in 5.2 to 7.6 s, against 5.0 to 5.3, on four cores that others used too.
 `bench/loops/run` gave anything from 46% to 482% of the plain rate there, so it needs a quiet machine.
 
+On one, [TBB missed the 90%](../docs/performance.md#parallel-loops). By reading, there are two causes. No task is stolen, so a loop lasts as long as its slowest core: plain OpenMP, which is split the same way, was as slow.
+And four jobs take three rounds, between which the threads sleep, where the real libraries spin. That fits the 0.15 ms more that each of 20 loops lost.
+The next steps are a short spin in `JobThreads`, and more members than cores. The second must keep each member's slot below the arena's size.
+
 ## What went wrong
 
 | Found by | Fault | Cure |
