@@ -97,6 +97,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [The client library on Windows](windows-client.md)
 - [Whose mark is it?](whose-mark.md)
 - [Backups](backups.md)
+- [Old marks in a bucket](cold-store.md)
 - [Counting presses](counting-presses.md)
 
 ## Recorders and gateways

@@ -6,8 +6,10 @@
 #include "base/orphans.hpp"
 #include "base/priority.hpp"
 #include "base/process.hpp"
+#include "cli/cold_options.hpp"
 #include "cli/command.hpp"
 #include "format/object.hpp"
+#include "http/client/curl_client.hpp"
 #include "http/site.hpp"
 #include "http/usage_metrics.hpp"
 #include "protocol/press_lock.hpp"
@@ -62,6 +64,7 @@ struct RunRecorder {
     protocol::Gatekeeper gatekeeper(context.host().loop, settings.credentials.authority);
     const std::string kernel = kernel_name(settings);
     recorder::Priority priority(context.host().loop, set_priority, cpu_time);
+    http::CurlClient client(context.real());
     recorder::Recorder recorder(
         context.host(),
         {.listen = settings.listen.empty() ? kDefaultAddress : settings.listen,
@@ -78,7 +81,8 @@ struct RunRecorder {
          .budget_bytes = settings.budget_bytes,
          .mark_share = settings.mark_share,
          .start_share = settings.start_share,
-         .copies = settings.copies},
+         .copies = settings.copies,
+         .cold = cold_options(settings, context.real(), client)},
         gatekeeper);
     std::optional<http::Site> site;
     if (!settings.http.empty()) {

@@ -35,8 +35,10 @@ void print_holds(const DescribeMark::Reply& reply) {
   Table holds;
   holds.add({"HOLD", "STEPS", "SIZE", "HELD BY"});
   for (const DescribeMark::Hold& hold : reply.holds()) {
+    std::string places = machine_list(hold.holders());
+    for (const std::string& store : hold.cold_stores()) places += ", " + store;
     holds.add({std::string(api::name_of(hold.purpose())), step_list(std::array{hold.steps()}),
-               format_size(hold.bytes()), machine_list(hold.holders())});
+               format_size(hold.bytes()), places});
   }
   fmt::print("\n");
   holds.print("  ");

@@ -61,6 +61,20 @@ std::string history_line(const GetStatus::Reply& status, int64_t now_unix_ms) {
   return fmt::format("back to {}, and on some recorders to {}", everywhere, somewhere);
 }
 
+std::string cold_stores_line(const GetStatus::Reply& status) {
+  std::set<std::string> stores;
+  for (const RecorderStatus& recorder : status.recorders()) {
+    for (const protocol::ColdStoreUsage& store : recorder.usage().cold_stores()) {
+      if (!recorder.up()) continue;
+      const std::string age = format_duration(std::chrono::milliseconds(store.after_ms()));
+      stores.insert(
+          fmt::format("{} (counts as {}; {})", store.name(), store.copies(),
+                      store.after_ms() > 0 ? "for marks older than " + age : "no mark moves"));
+    }
+  }
+  return fmt::format("{}", fmt::join(stores, ", "));
+}
+
 void print_summary(const GetStatus::Reply& status, int64_t now_unix_ms) {
   protocol::Usage sum;
   int up = 0;
@@ -87,6 +101,7 @@ void print_summary(const GetStatus::Reply& status, int64_t now_unix_ms) {
   lines.add_field("Marks", marks_line(status));
   lines.add_field("Disk", part_of(sum.used_bytes(), sum.budget_bytes()));
   lines.add_field("Marks' share", part_of(sum.held_bytes(), sum.share_bytes()));
+  lines.add_field("Cold stores", cold_stores_line(status));
   lines.add_field("History", history_line(status, now_unix_ms));
   lines.add_field("Repair",
                   fmt::format("{} waiting, {} running, {} done, {} failed", repair.waiting(),

@@ -18,6 +18,13 @@ inline void measure_usage(Metrics& metrics, const protocol::Usage& usage,
     metrics.gauge("recorder_history_seconds", "The age of its oldest unheld log",
                   std::max<int64_t>(0, usage.unix_ms() - usage.oldest_unix_ms()) / 1e3, labels);
   }
+  if (!usage.cold_stores().empty()) {
+    const auto has_trouble = [](const protocol::ColdStoreUsage& store) {
+      return !store.trouble().empty() || !store.refusal().empty() || !store.unsound_marks().empty();
+    };
+    metrics.gauge("recorder_troubled_cold_stores", "Those that are silent, full or damaged",
+                  std::ranges::count_if(usage.cold_stores(), has_trouble), labels);
+  }
   for (const auto& [name, count] : usage.counters()) {
     metrics.counter("recorder_" + name, "Since the recorder started", count, labels);
   }

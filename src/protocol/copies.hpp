@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -82,23 +83,46 @@ struct Goal {
 // One recorder's copy of a hold. `Recorder` is RecorderCondition, or derives from it.
 template <typename Recorder>
 struct Copy {
-  enum class Condition : uint8_t { kWhole, kLeaving, kDamaged };
+  enum class Condition : uint8_t {
+    kWhole,
+    kLeaving,
+    kDamaged,
+    kPacked,      // It has only a note, by which it serves the hold from a cold store.
+    kPackedAway,  // The same, but it cannot just now.
+  };
 
   Recorder* recorder;
   uint32_t listing = 0;  // On a gateway: the recorder's listing that last named it.
   Condition condition = Condition::kWhole;
   os::Time made_by = os::Time::min();     // On a gateway: as its newest report says, if that does.
   os::Time made_after = os::Time::min();  // The other bound.
+  bool has_bad_packs = false;             // Of a note.
 
+  bool is_hot() const { return condition < Condition::kPacked; }
   bool whole() const { return condition == Condition::kWhole; }
   // Perhaps: a failing disk is worth a try.
   bool readable() const {
-    return (recorder->up() || recorder->failing) && condition != Condition::kDamaged;
+    return (recorder->up() || recorder->failing) && condition != Condition::kDamaged &&
+           condition != Condition::kPackedAway;
   }
   bool counts() const { return recorder->up() && whole(); }
   bool stays() const { return whole() && !recorder->draining; }
   bool stands() const { return recorder->up() && stays(); }
   bool may_stand() const { return stays() && recorder->presence != Presence::kGone; }
+};
+
+// A hold's packs in one cold store, by one note. cold_copies.hpp says what they count as.
+template <typename Recorder>
+struct PackedCopy {
+  Bytes store;
+  std::string name;
+  std::optional<HoldId> note;        // Nothing, if no hot copy is to be dropped for it.
+  std::vector<std::string> places;   // The machines that it counts as, each in a zone of its own.
+  std::vector<Copy<Recorder>> keys;  // The note's copies on recorders that reach the store.
+
+  void add_to(Spread& spread) const {
+    for (const std::string& place : places) spread.add(place, place);
+  }
 };
 
 // All the copies of a hold.
@@ -110,6 +134,7 @@ struct Replicated {
   bool lost_a_copy = false;      // For certain: its recorder came back without it, or was replaced.
   bool from_listing = false;     // It was there before this server heard its recorder.
   std::vector<Copy<Recorder>> copies;  // In order of recorder id.
+  std::vector<PackedCopy<Recorder>> packed;
 
   const Copy<Recorder>* copy_on(const Recorder& recorder) const {
     const auto at = std::ranges::find(copies, &recorder, &Copy<Recorder>::recorder);
@@ -125,6 +150,21 @@ struct Replicated {
       last_copied = now;
     }
   }
+  // All that is cold would not fit the shares. So copies that only make up for a cold store stop at
+  // kRoomyPercent, and leave F8 its room.
+  bool has_failed_packs() const {
+    std::set<BytesView> counting;
+    for (const PackedCopy<Recorder>& in_store : packed) {
+      if (!in_store.places.empty()) counting.insert(in_store.store);
+    }
+    // A store that has been emptied, or has left the settings, leaves notes that never count again.
+    const auto has_another = [&](const Copy<Recorder>& copy) {
+      return std::cmp_greater(copy.recorder->usage.cold_stores_size(), counting.size());
+    };
+    const auto has_failed = [](const PackedCopy<Recorder>& one) { return one.places.empty(); };
+    return std::ranges::any_of(packed, has_failed) && std::ranges::any_of(copies, has_another) &&
+           standing().machines() > 0;
+  }
   // Of the copies that count now.
   Spread spread() const { return spread_where(&Copy<Recorder>::counts); }
   // Of those that will go on counting.
@@ -137,6 +177,9 @@ struct Replicated {
     Spread spread;
     for (const Copy<Recorder>& copy : copies) {
       if ((copy.*test)()) spread.add(copy.recorder->info);
+    }
+    for (const PackedCopy<Recorder>& in_store : packed) {
+      if (std::ranges::any_of(in_store.keys, test)) in_store.add_to(spread);
     }
     return spread;
   }

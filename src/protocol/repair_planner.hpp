@@ -34,6 +34,9 @@ struct RepairStep {
   std::vector<const Recorder*> keepers;  // Of a drop: who must confirm their copies.
   std::vector<HoldId> holds;
   uint64_t bytes = 0;  // Of a copy.
+  // Of a drop: the notes that stand in for keepers, each with who must confirm it.
+  using Notes = std::vector<std::pair<HoldId, std::vector<const Recorder*>>>;
+  Notes notes;
 };
 
 template <typename Recorder>
@@ -158,7 +161,8 @@ class RepairPlanner {
   static constexpr std::chrono::seconds kReliefPause{1};
 
   static Kind kind_of(const Hold& hold) {
-    if (hold.purpose == format::Hold::WINDOW) return Kind::kCopyWindows;
+    if (hold.purpose == format::Hold::WINDOW || hold.purpose == format::Hold::PACKED)
+      return Kind::kCopyWindows;
     return format::is_window(hold.purpose) ? Kind::kCopyWidenings : Kind::kCopyFollowUps;
   }
 
@@ -176,6 +180,7 @@ class RepairPlanner {
       return true;  // Only a drain is in the way, so nothing is to wait for.
     if (present.machines() > 1 && goal_.met_by(hold.hoped_for())) return false;
     // Its maker has finished, so there is nobody to wait for.
+    if (hold.purpose == format::Hold::PACKED && !hold.from_listing) return true;
     if (present.machines() == 1 && hold.copies.size() >= goal_.machines) return true;
     if (hold.lost_a_copy || has_come(hold.first_seen + kGrace)) return true;
     // What is short at first sight may have been so for long, unless a holder has yet to answer.
@@ -201,6 +206,8 @@ class RepairPlanner {
     // A failing disk is tried only if there is no other.
     const auto is_up = std::mem_fn(&Recorder::up);
     if (std::ranges::any_of(sources, is_up)) std::erase_if(sources, std::not_fn(is_up));
+    const auto is_hot = [&](const Recorder* source) { return hold.copy_on(*source)->is_hot(); };
+    if (std::ranges::any_of(sources, is_hot)) std::erase_if(sources, std::not_fn(is_hot));
     if (!sources.empty())
       std::ranges::rotate(sources, sources.begin() + (wish_.seed + wish_.attempt) % sources.size());
     return sources;
@@ -228,8 +235,8 @@ class RepairPlanner {
     // A copy that would only add a third zone comes last.
     const Goal least = goal_.in_two_zones();
     std::ranges::sort(wanting, {}, [&](const Hold* hold) {
-      return std::tuple(least.met_by(hold->standing()), kind_of(*hold), hold->spread().machines(),
-                        hold->id);
+      return std::tuple(least.met_by(hold->standing()), hold->has_failed_packs(), kind_of(*hold),
+                        hold->spread().machines(), hold->id);
     });
     for (const Hold* first : wanting) {
       const std::vector<const Recorder*> sources = sources_for(*first);
@@ -238,7 +245,8 @@ class RepairPlanner {
       Step step{kind_of(*first), first->spread().machines(), sources, target};
       for (const Hold* hold : wanting) {
         const auto* copy = hold->copy_on(*sources.front());
-        if (kind_of(*hold) != step.kind) continue;
+        if (kind_of(*hold) != step.kind || hold->has_failed_packs() != first->has_failed_packs())
+          continue;
         const bool helps = hold == first || goal_.helped_by(target->info, hold->standing());
         if (copy == nullptr || !copy->readable() || !helps) continue;
         step.holds.push_back(hold->id);
@@ -249,11 +257,30 @@ class RepairPlanner {
     return std::nullopt;
   }
 
-  // Across as many zones as they can be, even one that takes no new data just now.
-  std::vector<const Recorder*> keepers_of(const Hold& hold) const {
+  // Rule 51: those whose keys are on enough machines. It adds their stores to `spread`.
+  typename Step::Notes notes_of(const Hold& hold, Spread& spread) const {
+    typename Step::Notes notes;
+    for (const PackedCopy<Recorder>& packed : hold.packed) {
+      std::vector<const Recorder*> keepers;
+      Spread keys;
+      for (const auto& key : packed.keys) {
+        if (!key.stands()) continue;
+        keepers.push_back(key.recorder);
+        keys.add(key.recorder->info);
+      }
+      const size_t before = spread.machines();
+      if (packed.note && keys.machines() >= goal_.machines) packed.add_to(spread);
+      if (spread.machines() > before) notes.emplace_back(*packed.note, std::move(keepers));
+    }
+    return notes;
+  }
+
+  // Across as many zones as they can be, even one that takes no new data just now. It adds them to
+  // `spread`.
+  std::vector<const Recorder*> keepers_of(const Hold& hold, Spread& spread) const {
     const auto is_overfull = [](const Recorder* recorder) { return recorder->usage.overfull(); };
     std::vector<const Recorder*> candidates;
-    Spread without_overfull;
+    Spread without_overfull = spread;
     for (const auto& copy : hold.copies) {
       if (!copy.stands()) continue;
       candidates.push_back(copy.recorder);
@@ -269,10 +296,10 @@ class RepairPlanner {
                         !recorder->roomy(), std::hash<RecorderId>()(recorder->id) ^ wish_.seed);
     });
     std::vector<const Recorder*> keepers;
-    Spread spread;
     for (const Goal goal : {Goal{goal_.machines, goal_.machines}, goal_.in_any_zones()}) {
       for (const Recorder* candidate : candidates) {
-        if (keepers.size() == goal.machines || !goal.helped_by(candidate->info, spread)) continue;
+        if (spread.machines() >= goal.machines || !goal.helped_by(candidate->info, spread))
+          continue;
         keepers.push_back(candidate);
         spread.add(candidate->info);
       }
@@ -284,14 +311,15 @@ class RepairPlanner {
     std::optional<Step> step;
     for (const Hold* each : holds_) {
       const Hold& hold = *each;
-      if (hold.copies.size() <= goal_.machines) continue;
+      if (hold.copies.size() <= goal_.machines && hold.packed.empty()) continue;
       if (!is_spread_enough(fleet_, goal_, hold)) continue;
-      const std::vector<const Recorder*> keepers = keepers_of(hold);
       Spread kept;
-      for (const Recorder* keeper : keepers) kept.add(keeper->info);
+      const typename Step::Notes notes = notes_of(hold, kept);
+      const std::vector<const Recorder*> keepers = keepers_of(hold, kept);
+      if (kept.machines() < goal_.machines && !hold.packed.empty()) continue;
       for (const auto& copy : hold.copies) {
         const Recorder* spare = copy.recorder;
-        if (!spare->up() || std::ranges::count(keepers, spare) > 0) continue;
+        if (!spare->up() || !copy.is_hot() || std::ranges::count(keepers, spare) > 0) continue;
         const Goal all_zones{goal_.machines, goal_.machines};
         const size_t zones = (spare->usage.overfull() ? all_zones.in_two_zones() : all_zones).zones;
         if (kept.zones() < zones && !kept.has_zone(spare->info)) continue;  // Rule 14.
@@ -302,8 +330,10 @@ class RepairPlanner {
         const os::Duration pause = is_relief ? kReliefPause : kGrace;
         const bool press_may_wait = is_relief && !spare->nearly_full() && fleet_.silent() == 0;
         if (!spare->draining && !press_may_wait && !has_come(hold.last_copied + pause)) continue;
-        if (!step) step = Step{Kind::kDropSpares, goal_.machines, {spare}, spare, keepers};
-        if (step->target == spare && step->keepers == keepers) step->holds.push_back(hold.id);
+        if (!step)
+          step = Step{Kind::kDropSpares, goal_.machines, {spare}, spare, keepers, {}, 0, notes};
+        if (step->target == spare && step->keepers == keepers && step->notes == notes)
+          step->holds.push_back(hold.id);
       }
     }
     return step;

@@ -104,7 +104,7 @@ struct Key {
 constexpr bool kServers = true;
 
 // clang-format off
-const std::array<Key, 21> kKeys{{
+const std::array<Key, 28> kKeys{{
     {{"gateways", "HOST:PORT of one or more gateways"},
      [](Settings& s, Text t) { s.gateways = addresses(t); }, Form::kList},
     {{"recorders", "HOST:PORT of a few recorders, through which marks and the rest are found"},
@@ -146,6 +146,20 @@ const std::array<Key, 21> kKeys{{
      [](Settings& s, Text t) { s.mark_share = number(t, 0.0, 1.0); }},
     {{"start_share", "Part of the unused share for marked sessions' starts (default: 1)", kServers},
      [](Settings& s, Text t) { s.start_share = number(t, 0.0, 1.0); }},
+    {{"cold_after", "Age at which marks move to the cold stores, such as 30d (default: never)", kServers},
+     [](Settings& s, Text t) { s.cold_after = parse_long_duration(t); }},
+    {{"cold_store", "s3://BUCKET/FOLDER or a shared folder, for old marks", kServers},
+     [](Settings& s, Text t) { s.cold_store.place = name_from(t); }},
+    {{"cold_store_key", "Its ID:SECRET (default: from the AWS_ variables)", kServers},
+     [](Settings& s, Text t) { s.cold_store.key = t; }},
+    {{"cold_store_copies", "What it counts as: 2 if it is replicated, 0 to leave it (default: 1)", kServers},
+     [](Settings& s, Text t) { s.cold_store.copies = number(t, 0U, 2U); }},
+    {{"second_cold_store", "Another, so that no recorder need keep old marks' bytes", kServers},
+     [](Settings& s, Text t) { s.second_cold_store.place = name_from(t); }},
+    {{"second_cold_store_key", "As for the first", kServers},
+     [](Settings& s, Text t) { s.second_cold_store.key = t; }},
+    {{"second_cold_store_copies", "As for the first", kServers},
+     [](Settings& s, Text t) { s.second_cold_store.copies = number(t, 0U, 2U); }},
     {{"log_level", "debug, info, warning, error or off (default: info)"},
      [](Settings& /*s*/, Text t) { set_log_level(t); }},
 }};

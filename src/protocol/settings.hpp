@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <map>
 #include <span>
@@ -33,6 +34,15 @@ struct Settings {
   uint64_t budget_bytes = 10'000'000'000;
   double mark_share = 0.5;
   double start_share = 1;
+
+  struct ColdStore {
+    std::string place;  // Empty: there is none.
+    std::string key;
+    unsigned copies = 1;
+  };
+  ColdStore cold_store;
+  ColdStore second_cold_store;
+  std::chrono::milliseconds cold_after{};  // 0: no mark moves.
 
   // The text of each key that was given, wherever that was, with its paths made absolute.
   std::map<std::string, std::string> given;

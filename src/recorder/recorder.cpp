@@ -10,6 +10,7 @@
 #include "protocol/session_key.hpp"
 #include "recorder/awaited_transfers.hpp"
 #include "recorder/bulk_senders.hpp"
+#include "recorder/cold/cold_desk.hpp"
 #include "recorder/directory/directory.hpp"
 #include "recorder/directory/path_check.hpp"
 #include "recorder/disk/data_disk.hpp"
@@ -115,6 +116,7 @@ class Recorder::Service {
       usage.set_disk_failing(true);
       usage.set_trouble(member_->standing().why_fenced());
     }
+    cold_->describe(usage);
     auto& counters = *usage.mutable_counters();
     counters["received_bytes"] = received_bytes_;
     counters["served_bytes"] = served_bytes_;
@@ -209,7 +211,9 @@ class Recorder::Service {
       return reporters_->gateways().empty() || reporters_->all_failing();
     });
     start_fetcher_.emplace(host_, *store_, info_, *directory_);
-    repairer_.emplace(host_, *store_, info_, reporters_->gateways(), *directory_, *remaker_,
+    cold_.emplace(host_, options_, surroundings_in(*store_, *directory_, *member_));
+    store_->on_note_ended = std::bind_front(&ColdDesk::note_end, &*cold_);
+    repairer_.emplace(host_, *store_, info_, reporters_->gateways(), *directory_, *remaker_, *cold_,
                       options_.copies);
     gatewayless_repair_.emplace(host_, *store_, info_, *directory_, *repairer_, options_.copies,
                                 std::bind_front(&Service::count_holds, this));
@@ -219,7 +223,9 @@ class Recorder::Service {
 
     const bool may_be_in_large_fleet =
         directory_->roster().size() == 1 && options_.seeds.size() > options_.small_fleet;
-    co_await scrubber_->first_check(host_.loop.now() + kFirstCheckTime);
+    const os::Time checked_by = host_.loop.now() + kFirstCheckTime;
+    co_await scrubber_->first_check(checked_by);
+    co_await cold_->first_check(checked_by);
     if (may_be_in_large_fleet) co_await size_up_fleet();
     reporters_->start(directory_->delegates(), info_.address(), options_.gateways);
   }
@@ -304,6 +310,8 @@ class Recorder::Service {
     route(kServers, &Service::copy_holds);
     route(kServers, &Service::copy_session);
     route(kServers, &Service::drop_spares);
+    route(kServers, &Service::pack_holds);
+    route(kServers, &Service::confirm_packs);
     route(kServers, &Service::report_now);
     route(kServers, &Service::report_directly);
     route(kServers, &Service::relay);
@@ -529,6 +537,8 @@ class Recorder::Service {
     if (protocol::kPeople.has(caller.role) && deference <= kDeferenceOfNewMarks) awaited_.note();
     std::vector<Bytes> contents = co_await fetches_.pass(
         store_->objects.read(to_ids<ObjectId>(request.ids())), deference, caller.gives_up);
+    if (std::ranges::any_of(contents, &Bytes::empty))
+      contents = co_await cold_->fill(to_ids<ObjectId>(request.ids()), std::move(contents));
     protocol::Fetch::Reply reply;
     for (Bytes& content : contents) {
       served_bytes_ += content.size();
@@ -545,6 +555,7 @@ class Recorder::Service {
       co_await remaker_->make_first_base(session, format::to_range(request.steps()));
     protocol::ListPieces::Reply reply =
         list_pieces(*store_, session, format::to_range(request.steps()));
+    reply = co_await cold_->for_reader(std::move(reply), format::to_range(request.steps()));
     reply.set_streaming(directory_->is_streaming(session));
     if (request.with_report()) *reply.mutable_report() = co_await read_report(*store_, session);
     co_return reply;
@@ -558,6 +569,7 @@ class Recorder::Service {
       co_await store_->verify(store_->holds.of_mark(mark));
       protocol::ListHolds::Reply reply = list_holds(*store_, mark, host_.loop.now());
       if (request.arriving_splits_will_do()) add_arriving_splits(*store_, mark, reply);
+      reply = co_await cold_->for_reader(std::move(reply));
       if (auto vouch = member_->vouch_for(mark)) *reply.mutable_vouch() = std::move(*vouch);
       const auto awaited =
           request.wait_for_splits() ? format::Hold::SPLITS : format::Hold::SHORTCUT;
@@ -638,6 +650,21 @@ class Recorder::Service {
     co_return reply;
   }
 
+  Answer<protocol::ConfirmPacks> confirm_packs(Caller caller, protocol::ConfirmPacks request) {
+    protocol::ConfirmHolds own;
+    own.add_holds(request.note());
+    protocol::ConfirmPacks::Reply reply = co_await cold_->answer(std::move(request));
+    const protocol::ConfirmHolds::Reply kept = co_await confirm(std::move(caller), std::move(own));
+    if (!kept.confirmed()) fail(Cause::kUnavailable, "this recorder is not keeping that note");
+    co_return reply;
+  }
+
+  Answer<protocol::PackHolds> pack_holds(Caller, protocol::PackHolds order) {
+    require_working_disk();
+    require_open();
+    co_return cold_->answer(std::move(order));
+  }
+
   Answer<protocol::WhichHolds> which_holds(Caller, protocol::WhichHolds request) {
     require_working_disk();
     require_unfenced();
@@ -655,6 +682,7 @@ class Recorder::Service {
       const Copy* copy = store_->holds.find(id);
       if (copy != nullptr && copy->counts()) reply.add_holds(id.bytes());
     }
+    add_packings(*store_, request, reply);
     return reply;
   }
 
@@ -738,6 +766,7 @@ class Recorder::Service {
   std::optional<BinThinner> bin_thinner_;
   std::optional<Enroller> enroller_;
   std::optional<StartFetcher> start_fetcher_;
+  std::optional<ColdDesk> cold_;
   std::optional<Repairer> repairer_;
   std::optional<GatewaylessRepair> gatewayless_repair_;
   os::Scope tasks_;

@@ -9,7 +9,8 @@ using namespace std::chrono_literals;
 using protocol::MarkSummary;
 
 bool has_mark(const Remains& disk, const MarkId& mark) {
-  return std::ranges::any_of(disk.holds, [&](const auto& hold) { return hold.second == mark; });
+  const auto is_of_it = [&](const auto& hold) { return hold.second == mark; };
+  return std::ranges::any_of(disk.holds, is_of_it) || std::ranges::any_of(disk.notes, is_of_it);
 }
 
 bool covers(const std::vector<StepRange>& ranges, StepRange steps) {
@@ -132,10 +133,13 @@ void Audit::check_copies() {
     if (!seen.acknowledged || referee_.may_be_purged(mark)) continue;
     const auto holders =
         recorders_where([&id = id](const Remains& disk) { return disk.holds.contains(id); });
-    referee_.require(!holders.empty(), "rule 11: no disk has hold {} of mark {}", id, mark);
-    referee_.require(!repair_had_room() || referee_.spread_enough(holders, zones_for_repair()),
-                     "rule 8: repair left hold {} of mark {} only on {}", id, mark,
-                     fmt::join(holders, ", "));
+    const unsigned in_stores =
+        referee_.cold.machines_for(seen.hold, disks_, [](const os::Address&) { return false; });
+    referee_.require(!holders.empty() || in_stores > 0, "rule 11: no disk has hold {} of mark {}",
+                     id, mark);
+    referee_.require(
+        !repair_had_room() || referee_.spread_enough(holders, zones_for_repair(), in_stores),
+        "rule 8: repair left hold {} of mark {} only on {}", id, mark, fmt::join(holders, ", "));
   }
 }
 
@@ -203,8 +207,19 @@ void Audit::check_listed(const os::Address& gateway, const MarkSummary& summary)
         "rule 10: {} counts a copy of mark {} on {}, which has none", gateway, mark,
         holder.address());
   }
-  referee_.require(!repair_had_room() || referee_.spread_enough(holders, zones_for_repair()),
-                   "{} says that mark {} is only on {}", gateway, mark, fmt::join(holders, ", "));
+  const unsigned in_stores = referee_.cold.machines_named(summary.cold_stores());
+  const auto bears_it_out = [&](const auto& entry) {
+    const format::Hold& hold = entry.second.hold;
+    return hold.mark().id() == mark.view() && format::is_window(hold.purpose()) &&
+           referee_.cold.machines_for(hold, disks_, [](const os::Address&) { return false; }) >=
+               in_stores;
+  };
+  referee_.require(
+      in_stores == 0 || !repair_had_room() || std::ranges::any_of(referee_.holds, bears_it_out),
+      "rule 51: {} counts a cold store that lacks mark {}", gateway, mark);
+  referee_.require(
+      !repair_had_room() || referee_.spread_enough(holders, zones_for_repair(), in_stores),
+      "{} says that mark {} is only on {}", gateway, mark, fmt::join(holders, ", "));
 }
 
 void Audit::check_keepers(const std::set<os::Address>& keepers) {

@@ -40,10 +40,17 @@ class Examiner {
         if (wanted_(id) && readable(recorder, hold)) remains_.holds[id] = mark;
       }
     }
+    // Listing their marks has read them, so the newest report says which are whole.
+    if (!notes_.empty()) process_.run(let_it_report());
+    for (const auto& [id, note] : notes_) {
+      if (!note.damaged()) remains_.notes[id] = MarkId(note.hold().mark().id());
+    }
     return remains_;
   }
 
  private:
+  os::Task<> let_it_report() { co_await os::sleep(process_.host().loop, 100ms); }
+
   void read_tombstones(const os::Address& recorder) {
     protocol::ListTombstones request;
     request.set_first(MarkId().bytes());
@@ -65,6 +72,11 @@ class Examiner {
   protocol::Inventory::Reply hear(const protocol::Inventory& inventory) {
     for (const protocol::HoldEntry& entry : inventory.holds()) {
       if (wanted_(HoldId(entry.hold().id()))) marks_.emplace(entry.hold().mark().id());
+      for (const format::Packing::Covered& covered : entry.hold().packing().holds()) {
+        if (!wanted_(HoldId(covered.hold().id()))) continue;
+        marks_.emplace(entry.hold().mark().id());
+        notes_[HoldId(entry.hold().id())] = entry;
+      }
     }
     heard_all_ = !inventory.more();
     protocol::Inventory::Reply reply;
@@ -84,6 +96,7 @@ class Examiner {
   const std::function<bool(const HoldId&)> wanted_;
   bool heard_all_ = false;
   std::set<MarkId> marks_;
+  std::map<HoldId, protocol::HoldEntry> notes_;
   std::set<ObjectId> read_;
   Remains remains_;
   sim::Process process_;
@@ -109,6 +122,7 @@ Remains autopsy(sim::Storage disk, recorder::RecorderOptions options,
   morgue.storage(options.machine) = std::move(disk);
   Examiner examiner(morgue, wanted);
   options.gateways = {examiner.address()};
+  options.cold = {};
   sim::Process body(morgue, options.machine);
   body.start<recorder::Recorder>(body.host(), options, body.gatekeeper());
   morgue.run_until([&] { return examiner.heard_all(); }, 1min);

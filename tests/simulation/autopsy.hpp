@@ -12,6 +12,7 @@ namespace tickrec::simulation {
 // What a recorder's folder really has.
 struct Remains {
   std::map<HoldId, MarkId> holds;  // Those whose every object can be read.
+  std::map<HoldId, MarkId> notes;  // Of packs, that can be read and cover a wanted hold.
   std::set<MarkId> released;
   std::set<HoldId> withdrawn;
   bool knows_a_ledger = false;

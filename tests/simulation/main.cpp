@@ -35,6 +35,8 @@ int main(int argc, char** argv) {
       "--timers", [&] { scenario = simulation::run_varied_timers; }, "Each process has its own");
   app.add_flag_callback(
       "--delegates", [&] { scenario = simulation::run_with_delegates; }, "Reports are gathered");
+  app.add_flag_callback(
+      "--cold", [&] { scenario = simulation::run_cold_stores; }, "Marks move to cold stores");
   simulation::fleet::Plan plan;
   CLI::Option* const fleet = app.add_option(
       "--fleet", plan.machines, "A census of so many small machines, on which packets are dear");

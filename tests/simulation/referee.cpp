@@ -149,7 +149,8 @@ bool Referee::was_ever_harmed(const os::Address& recorder) const {
   return harmed_.contains(machine) || ever_rotted_.contains(machine);
 }
 
-bool Referee::spread_enough(const std::set<os::Address>& recorders, unsigned zones) const {
+bool Referee::spread_enough(const std::set<os::Address>& recorders, unsigned zones,
+                            unsigned in_stores) const {
   std::set<std::string> on_machines;
   std::set<std::string> in_zones;
   for (const os::Address& recorder : recorders) {
@@ -157,7 +158,8 @@ bool Referee::spread_enough(const std::set<os::Address>& recorders, unsigned zon
     on_machines.insert(studio_.recorder_at(recorder).machine);
     in_zones.insert(studio_.recorder_at(recorder).zone);
   }
-  return on_machines.size() >= kCopies && in_zones.size() >= std::min(zones, studio_.shape.zones);
+  return on_machines.size() + in_stores >= kCopies &&
+         in_zones.size() + in_stores >= std::min(zones, studio_.shape.zones);
 }
 
 bool Referee::may_be_released(const MarkId& mark) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/gateway.pb.h"
+#include "simulation/cold_referee.hpp"
 #include "simulation/linearizability.hpp"
 #include "simulation/studio.hpp"
 
@@ -50,7 +51,7 @@ struct Verdict {
 // docs/internals/architecture.md. A Wiretap and an Audit report to it.
 class Referee {
  public:
-  explicit Referee(Studio& studio) : studio_(studio) {}
+  explicit Referee(Studio& studio) : cold(studio), studio_(studio) {}
 
   void on_answer(const FakeRoom& room, const shared_memory::Press& press,
                  const shared_memory::Answer& answer);
@@ -66,7 +67,10 @@ class Referee {
     ever_rotted_.insert(machine);
   }
   // Every recorder has had time for a scrub.
-  void on_scrubbed() { rotted_.clear(); }
+  void on_scrubbed() {
+    rotted_.clear();
+    cold.on_scrubbed();
+  }
   // Whether its disk has rot that neither a restart nor a scrub need have found yet.
   bool has_hidden_rot(const os::Address& recorder) const;
   // Whether a reply that is in flight may rest on data that this recorder has since lost.
@@ -80,8 +84,10 @@ class Referee {
   // Call it while no change is in progress.
   void check_histories();
 
-  // Whether these are on `kCopies` machines, in as many of `zones` as the studio has.
-  bool spread_enough(const std::set<os::Address>& recorders, unsigned zones = 2) const;
+  // Whether these are on `kCopies` machines, in as many of `zones` as the studio has. Cold stores
+  // may count as some more of both.
+  bool spread_enough(const std::set<os::Address>& recorders, unsigned zones = 2,
+                     unsigned in_stores = 0) const;
   bool may_be_released(const MarkId& mark) const;
   // If not, it must be whole, even in the bin.
   bool may_be_purged(const MarkId& mark) const;
@@ -106,6 +112,7 @@ class Referee {
   std::map<os::Address, os::Time> was_full;   // When each last refused a repair, or all new data.
   uint64_t refusals = 0;                      // Of presses.
   os::Address leader;                         // The keeper that last proposed an entry.
+  ColdReferee cold;
   Verdict verdict;
 
  private:

@@ -48,7 +48,76 @@ void Saboteur::strike_at_agreement() {
   cause(any(kFaults));
 }
 
+void Saboteur::strike_at_cold_store() {
+  static constexpr std::array<Fault, 6> kFaults{{{"silent store", &Saboteur::silence_store},
+                                                 {"slow store", &Saboteur::slow_store},
+                                                 {"erring store", &Saboteur::unsettle_store},
+                                                 {"full store", &Saboteur::fill_store},
+                                                 {"damaged store", &Saboteur::damage_store},
+                                                 {"emptied store", &Saboteur::wipe_store}}};
+  cause(any(kFaults));
+}
+
+void Saboteur::silence_store() {
+  sim::BucketServer& store = any(studio_.buckets);
+  store.is_silent = studio_.universe.random().chance(0.5);
+  store.cut_off.insert(any(studio_.recorder_machines));
+  later([&store] {
+    store.is_silent = false;
+    store.cut_off.clear();
+  });
+}
+
+void Saboteur::slow_store() {
+  sim::BucketServer& store = any(studio_.buckets);
+  store.delay = studio_.universe.random().up_to(3s);
+  later([&store] { store.delay = sim::BucketServer(store.universe).delay; });
+}
+
+void Saboteur::unsettle_store() {
+  sim::BucketServer& store = any(studio_.buckets);
+  store.lateness = store.failures = 0.05;
+  later([&store] { store.lateness = store.failures = 0; });
+}
+
+void Saboteur::fill_store() {
+  sim::BucketServer& store = any(studio_.buckets);
+  store.is_full = true;
+  later([&store] { store.is_full = false; });
+}
+
+sim::BucketServer* Saboteur::store_to_harm() {
+  const size_t number = studio_.universe.random().below(studio_.buckets.size());
+  const size_t harm = harmed_stores_.contains(number) ? 0 : studio_.shape.cold_copies[number];
+  if (victims_.size() + harm_to_stores_ + harm > 2 || studio_.buckets[number].files.size() < 2)
+    return nullptr;
+  harm_to_stores_ += harm;
+  harmed_stores_.insert(number);
+  referee_.cold.on_harm(number);
+  referee_.reach("a store was harmed");
+  return &studio_.buckets[number];
+}
+
+void Saboteur::damage_store() {
+  sim::BucketServer* const store = store_to_harm();
+  if (store == nullptr) return;
+  sim::SeededRandom& random = studio_.universe.random();
+  std::erase_if(store->files, [&](const auto& file) {
+    return file.first.find("/packs/") != std::string::npos && random.chance(0.2);
+  });
+  for (auto& [name, content] : store->files) {
+    if (name.find("/packs/") != std::string::npos && random.chance(0.2)) any(content) ^= 1;
+  }
+}
+
+void Saboteur::wipe_store() {
+  if (sim::BucketServer* const store = store_to_harm()) store->files.clear();
+}
+
 void Saboteur::cause(const Fault& fault) {
+  constexpr std::array kHarms{&Saboteur::destroy, &Saboteur::roll_back, &Saboteur::damage,
+                              &Saboteur::garble};
+  if (harm_to_stores_ == 2 && std::ranges::count(kHarms, fault.cause) > 0) return;
   log::info("FAULT", "kind", fault.name);
   referee_.reach(fmt::format("fault: {}", fault.name));
   (this->*fault.cause)();
@@ -106,6 +175,8 @@ void Saboteur::end_faults() {
   }
   undos_.clear();
   victims_.clear();
+  harmed_stores_.clear();
+  harm_to_stores_ = 0;
   sim::Wires& wires = studio_.universe.wires;
   wires.heal();
   wires.loss = wires.repeats = wires.lateness = 0;
@@ -131,7 +202,7 @@ Node& Saboteur::any_node() {
 }
 
 std::string Saboteur::victim() {
-  if (victims_.size() < 2) victims_.push_back(any(studio_.recorder_machines));
+  if (victims_.size() + harm_to_stores_ < 2) victims_.push_back(any(studio_.recorder_machines));
   log::info("VICTIM", "machine", victims_.back());
   return victims_.back();
 }

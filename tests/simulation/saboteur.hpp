@@ -16,6 +16,8 @@ class Saboteur {
   void strike();
   // One of the faults that bear most on agreement.
   void strike_at_agreement();
+  // A cold store that is harmed counts as the machines that it is declared to be.
+  void strike_at_cold_store();
   // Cuts off one of the mark's holders during `release`, and then kills all other servers.
   void hide_release(const MarkId& mark, const std::function<void()>& release);
   // Has a mark and its session copied, and freezes the source during `meanwhile`, just after it has
@@ -52,6 +54,14 @@ class Saboteur {
   void clone();
   void roll_back_two();
   void restart_several();
+  void silence_store();
+  void slow_store();
+  void unsettle_store();
+  void fill_store();
+  void damage_store();
+  void wipe_store();
+  // Null if that would be more harm than this round may have.
+  sim::BucketServer* store_to_harm();
   void cause(const Fault& fault);
 
   template <typename List>
@@ -73,6 +83,8 @@ class Saboteur {
   Studio& studio_;
   Referee& referee_;
   std::vector<std::string> victims_;
+  std::set<size_t> harmed_stores_;
+  size_t harm_to_stores_ = 0;  // In machines.
   struct Undo {
     std::function<void()> action;
     os::Timer timer;

@@ -78,6 +78,7 @@ class Scenario {
   void act() {
     if (pace_.changes && random_.chance(0.86)) return change_something();
     if (pace_.young_rooms && random_.chance(0.4)) return trouble_the_young();
+    if (!studio_.buckets.empty() && random_.chance(0.12)) return saboteur_.strike_at_cold_store();
     if (pace_.races && random_.chance(0.4)) return race_eviction();
     if (pace_.races && random_.chance(0.2)) return race_repair();
     Room*& room = live_[random_.below(live_.size())];
@@ -409,6 +410,22 @@ Verdict run_young_rooms(uint64_t seed) {
     return drawn;
   };
   return Scenario(seed, shape, {.rounds = 2, .between_events = 600ms, .young_rooms = true}).run();
+}
+
+Verdict run_cold_stores(uint64_t seed) {
+  const auto shape = [seed](sim::SeededRandom& random) {
+    const std::vector<std::vector<unsigned>> stores{{2}, {2, 1}, {1}, {1, 1}, {2, 2}};
+    Shape drawn = small_shape(random);
+    drawn.cold_copies = stores[seed % stores.size()];
+    drawn.cold_after = 1s + random.up_to(20s);
+    drawn.calendars_agree = random.chance(0.8);
+    if (seed % 2 == 1) drawn.small_fleet = 0;
+    return drawn;
+  };
+  const double timings_factor = seed % 3 == 0 ? 4 : 1;
+  return Scenario(seed, shape,
+                  {.rounds = 3, .between_events = 1200ms, .timings_factor = timings_factor})
+      .run();
 }
 
 Verdict run_with_delegates(uint64_t seed) {

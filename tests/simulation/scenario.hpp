@@ -29,6 +29,9 @@ Verdict run_varied_timers(uint64_t seed);
 // As run_small_studio() or run_changes(), but all reports go through delegates.
 Verdict run_with_delegates(uint64_t seed);
 
+// As the first, but marks soon move to one cold store or two, which have faults of their own.
+Verdict run_cold_stores(uint64_t seed);
+
 // One round with 1,000 recorders.
 Verdict run_large_studio(uint64_t seed);
 

@@ -114,6 +114,19 @@ TEST_F(Simulation, NoRuleDependsOnADelegate) {
   }
 }
 
+TEST_F(Simulation, MarksInColdStoresKeepEveryRule) {
+  std::set<std::string> unreached{"a hot copy went", "a mark left every disk", "a store was harmed",
+                                  "a pack was mended"};
+  for (uint64_t seed = 0; seed < 5 || (seed < 30 && !unreached.empty()); ++seed) {
+    const Verdict verdict = run_cold_stores(seed);
+    EXPECT_THAT(verdict.violations, IsEmpty()) << "see: tickrec-simulate --cold --trace " << seed;
+    for (const auto& [situation, times] : verdict.reached) {
+      if (times > 0) unreached.erase(situation);
+    }
+  }
+  EXPECT_THAT(unreached, IsEmpty());
+}
+
 TEST_F(Simulation, ASeedRepeatsExactly) {
   const uint64_t fingerprint = run_small_studio(7).fingerprint;
   EXPECT_EQ(fingerprint, run_small_studio(7).fingerprint);

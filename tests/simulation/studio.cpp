@@ -7,6 +7,7 @@ namespace tickrec::simulation {
 using namespace std::chrono_literals;
 
 Studio::Studio(sim::Universe& in, const Shape& wanted) : universe(in), shape(wanted) {
+  while (buckets.size() < shape.cold_copies.size()) buckets.emplace_back(universe);
   for (unsigned number = 0; number < shape.gateways; ++number) {
     const std::string machine = fmt::format("gateway{}", number);
     gateway_addresses.push_back(machine + ":7400");
@@ -56,9 +57,24 @@ void Studio::add_recorder(unsigned machine_number, unsigned port) {
       .small_fleet = shape.small_fleet,
       .largest_without_delegates = shape.largest_without_delegates,
       .large_bytes = shape.large_bytes,
-      .ledger = shape.ledger};
+      .ledger = shape.ledger,
+      .cold = cold_options(machine)};
   recorder_options[options.listen] = options;
   nodes_[options.listen] = &recorders.emplace_back(recorder_node(options));
+}
+
+recorder::ColdOptions Studio::cold_options(const std::string& machine) {
+  recorder::ColdOptions options{.after = shape.cold_after,
+                                .scrub_period = shape.cold_scrub_period,
+                                .rounds_to_read_all = shape.cold_rounds_to_read_all,
+                                .time_per_pack = 5ms};
+  for (size_t number = 0; number < buckets.size(); ++number) {
+    const auto open = [&server = buckets[number], machine](os::Host& host) {
+      return std::make_shared<sim::MemoryBucket>(host.loop, server, machine);
+    };
+    options.stores.push_back({name_of_bucket(number), shape.cold_copies[number], open});
+  }
+  return options;
 }
 
 Node Studio::gateway_node(const std::string& machine) {

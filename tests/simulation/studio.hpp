@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "recorder/recorder.hpp"
+#include "sim/memory_bucket.hpp"
 #include "sim/universe.hpp"
 #include "simulation/fake_worker.hpp"
 #include "uplink/uplink.hpp"
@@ -28,6 +29,10 @@ struct Shape {
   uint64_t large_bytes = recorder::RecorderOptions().large_bytes;
   // If there are any, rooms have recipes, of which some make another world.
   unsigned machines_with_workers = 0;
+  std::vector<unsigned> cold_copies;  // What each cold store counts as.
+  os::Duration cold_scrub_period = std::chrono::seconds(15);
+  unsigned cold_rounds_to_read_all = 1;
+  os::Duration cold_after = std::chrono::seconds(10);
 };
 
 // One process of the product, which can be killed and started again.
@@ -85,10 +90,13 @@ class Studio {
     return gateway_addresses[random.below(gateway_addresses.size())];
   }
 
+  static std::string name_of_bucket(size_t number) { return fmt::format("bucket{}", number); }
+
   Node& node_at(const os::Address& server) { return *nodes_.at(server); }
 
   sim::Universe& universe;
   const Shape shape;
+  std::deque<sim::BucketServer> buckets;
   std::vector<os::Address> gateway_addresses;
   std::map<os::Address, recorder::RecorderOptions> recorder_options;
   std::map<os::Address, os::Time> booted;  // When each recorder and gateway last started.
@@ -104,6 +112,7 @@ class Studio {
 
  private:
   void add_recorder(unsigned machine_number, unsigned port);
+  recorder::ColdOptions cold_options(const std::string& machine);
   void add_worker(const std::string& machine);
   Node gateway_node(const std::string& machine);
   Node recorder_node(const recorder::RecorderOptions& options);

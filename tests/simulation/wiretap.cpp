@@ -73,6 +73,7 @@ void Wiretap::on(const Call& /*call*/, const MakeChunks& make, const MakeChunks:
 void Wiretap::on(const Call& call, const Keep& keep, const Keep::Reply& reply) {
   const HoldId id(keep.hold().id());
   const MarkId mark(keep.hold().mark().id());
+  referee_.cold.overhear(keep);
   const format::Hold hold = lists_.hold_in(keep);
   if (hold.pieces_size() != keep.hold().pieces_size()) referee_.reach("a hold named ranges");
   SeenHold& seen = referee_.holds.try_emplace(id, hold, studio_.universe.now()).first->second;
@@ -197,9 +198,24 @@ void Wiretap::on(const Call& call, const DropSpares& drop, const DropSpares::Rep
                return hold == id;
              }).holds.empty();
     });
-    referee_.require(referee_.spread_enough(left), "rule 14: a drop on {} left hold {} only on {}",
-                     call.to, id, fmt::join(left, ", "));
+    const unsigned in_stores =
+        referee_.spread_enough(left) ? 0 : machines_in_stores(seen->second.hold);
+    if (in_stores > 0) referee_.reach(left.empty() ? "a mark left every disk" : "a hot copy went");
+    referee_.require(referee_.spread_enough(left, 2, in_stores),
+                     "rule {}: a drop on {} left hold {} only on {}",
+                     drop.packed().empty() ? 14 : 51, call.to, id, fmt::join(left, ", "));
   }
+}
+
+unsigned Wiretap::machines_in_stores(const format::Hold& hold) {
+  if (studio_.buckets.empty()) return 0;
+  ColdReferee::Disks disks;
+  for (const auto& [address, options] : studio_.recorder_options) {
+    disks[address] = autopsy(disk_of(address).copy(), options,
+                             [&](const HoldId& id) { return id.view() == hold.id(); });
+  }
+  return referee_.cold.machines_for(hold, disks,
+                                    std::bind_front(&Referee::recently_harmed, &referee_));
 }
 
 void Wiretap::on(const Call& call, const Inventory& inventory, const Inventory::Reply& /*reply*/) {
@@ -213,6 +229,9 @@ void Wiretap::on(const Call& call, const Inventory& inventory, const Inventory::
     purged_[MarkId(tombstone.mark())][recorder] = call.sent;
   }
   if (!inventory.usage().trouble().empty()) referee_.was_full[recorder] = studio_.universe.now();
+  const auto mended = inventory.usage().counters().find("mended_packs");
+  if (mended != inventory.usage().counters().end() && mended->second > 0)
+    referee_.reach("a pack was mended");
   evicted_bytes_[recorder] = inventory.usage().counters().at("evicted_bytes");
 }
 

@@ -40,6 +40,7 @@ class Wiretap {
   void on(const Call& call, const protocol::SearchMarks&,
           const protocol::SearchMarks::Reply& reply);
 
+  unsigned machines_in_stores(const format::Hold& hold);
   bool may_be_full_without_ballast(const os::Address& recorder) const;
   void follow_repair(const os::Address& recorder, const HoldId& hold,
                      const protocol::Keep::Reply& reply);

@@ -186,7 +186,8 @@ Json to_json(const MarkSummary& summary) {
             {"facts", sorted(summary.facts())},
             {"version", summary.version()},
             {"bytes", summary.bytes()},
-            {"holders", array_of(summary.holders(), recorder_json)}};
+            {"holders", array_of(summary.holders(), recorder_json)},
+            {"cold_stores", strings(summary.cold_stores())}};
   json.update(room_json(summary.session()));
   if (mark.signal() != 0) json["signal"] = mark.signal();
   if (!mark.backtrace().empty())
@@ -248,7 +249,8 @@ Json to_json(const DescribeMark::Reply& reply) {
                 {"purpose", name_of(hold.purpose())},
                 {"steps", to_json(hold.steps())},
                 {"bytes", hold.bytes()},
-                {"holders", array_of(hold.holders(), recorder_json)}};
+                {"holders", array_of(hold.holders(), recorder_json)},
+                {"cold_stores", strings(hold.cold_stores())}};
   });
   json["edits"] = array_of(reply.edits(), [](const format::Fact& fact) {
     return Json{{"key", fact.key()},

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.hpp"
+#include "gateway/index/packs.hpp"
 #include "gateway/index/timing.hpp"
 #include "ledger/rows.hpp"
 
@@ -117,7 +118,11 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
   recorder.slowed_by = protocol::heartbeat_of(inventory) - kHeartbeat;
   if (recorder.is_delegated) recorder.slowed_by += protocol::kLongestGathering;
   recorder.orders_proofs = inventory.has_workers();
+  const std::vector<MarkId> repacked = marks_with_other_packs(recorder.usage, inventory.usage());
+  const bool has_other_stores = have_other_cold_stores(recorder.usage, inventory.usage());
   fleet_.describe(recorder, inventory.recorder(), inventory.usage());
+  if (has_other_stores) marks_.reassess(recorder);
+  for (const MarkId& id : repacked) marks_.reassess(id);
   if (inventory.first()) {
     ++recorder.listing;
     recorder.writes_after.reset();

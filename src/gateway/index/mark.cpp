@@ -104,7 +104,7 @@ std::optional<MarkState> Mark::assess(const Goal& goal) const {
   // A hold that is out of reach matters only if it promised more than what is left.
   const StepRange left = joined_window(*this).steps;
   const auto is_short = [&](const KnownHold& hold) {
-    if (does_without(hold)) return false;
+    if (does_without(hold) || !hold.is_relied_on) return false;
     const bool wider = hold.is_shown_window() && hold.steps.spanning(left) != left;
     // Its copies may be about to be reported, but until then the mark is shown without its steps.
     if (wider && hold.saved && hold.copies.empty()) return true;

@@ -36,6 +36,10 @@ struct KnownHold : Replicated {
   bool seen_being_made = false;
   bool has_stand_in = false;  // Its mark has an enrolled window that is in reach.
 
+  // These two are of a note of packs. It is not relied on while what it covers has all its copies.
+  std::shared_ptr<const format::Packing> packing;
+  bool is_relied_on = true;
+
   // Whether it can be re-run by itself.
   bool is_window() const { return format::is_window(purpose); }
   // A widening may yet fail, and must not be shown before it is saved. One that was made out

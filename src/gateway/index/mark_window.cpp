@@ -9,7 +9,7 @@ namespace tickrec::gateway {
 MarkState reach_of(const KnownHold& hold) {
   const auto serves = [](const Copy& copy) { return copy.recorder->up() && copy.readable(); };
   if (std::ranges::any_of(hold.copies, serves)) return protocol::MarkSummary::HELD;
-  const auto silent = [](const Copy& copy) { return !copy.recorder->up(); };
+  const auto silent = [](const Copy& copy) { return !copy.recorder->up() || !copy.is_hot(); };
   return std::ranges::any_of(hold.copies, silent) ? protocol::MarkSummary::UNREACHABLE
                                                   : protocol::MarkSummary::LOST;
 }

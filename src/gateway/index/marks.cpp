@@ -7,6 +7,7 @@
 
 #include "format/window.hpp"
 #include "gateway/index/mark_window.hpp"
+#include "gateway/index/packs.hpp"
 #include "gateway/index/timing.hpp"
 #include "ledger/rows.hpp"
 #include "protocol/crash_stack.hpp"
@@ -30,6 +31,7 @@ KnownHold known_hold(const format::Hold& record, os::Time now) {
   hold.steps = format::window_of(record);
   hold.asked = format::to_range(record.asked());
   hold.shortened = record.shortened();
+  if (record.has_packing()) hold.packing = std::make_shared<format::Packing>(record.packing());
   return hold;
 }
 
@@ -126,6 +128,7 @@ void add_missed(const Mark& mark, const Recorder& recorder,
 }
 
 void end_holds(Mark& mark) {
+  end_useless_notes(mark);
   for (KnownHold& hold : mark.holds) {
     hold.ended = mark.ending(hold.id) != nullptr;
     if (!hold.ended) continue;
@@ -189,6 +192,19 @@ void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
     mark.info.set_backtrace(info.backtrace());
     mark.info.set_obstacle(info.obstacle());
     if (!info.backtrace().empty()) mark.words = words_of(mark);
+  }
+  // No recorder may have these any more.
+  for (const format::Packing::Covered& covered : entry.hold().packing().holds()) {
+    const HoldId covered_id(covered.hold().id());
+    auto hold = std::ranges::find(mark.holds, covered_id, &KnownHold::id);
+    if (hold == mark.holds.end()) {
+      hold = mark.holds.insert(hold, known_hold(covered.hold(), clock_.now()));
+      hold->from_listing = true;
+      mark_of_hold_[covered_id] = mark.id;
+      doubt(mark.id);
+    }
+    hold->bytes = std::max(hold->bytes, covered.bytes());
+    hold->saved = hold->is_window();
   }
   auto hold = std::ranges::find(mark.holds, id, &KnownHold::id);
   if (hold == mark.holds.end()) {
@@ -434,6 +450,8 @@ std::vector<Mark*> Marks::settle(bool all_heard, size_t zones) {
   for (Mark* changed : changed_) {
     Mark& mark = *changed;
     mark.changed = false;
+    note_bad_packs(mark);
+    link_packs(mark, copies_);
     const bool has_enrolled_window = std::ranges::any_of(mark.holds, [](const KnownHold& hold) {
       return hold.enrolled && !hold.ended && reach_of(hold) == protocol::MarkSummary::HELD;
     });

@@ -36,6 +36,9 @@ class Marks {
   void drop_unlisted(Recorder& recorder);
   // Its copies now count for more or less than they did.
   void reassess(const Recorder& recorder);
+  void reassess(const MarkId& id) {
+    if (find(id) != nullptr) change(id, nullptr);
+  }
   // On its maker's word. False if the hold is not known.
   bool set_saved(const HoldId& id);
 

@@ -208,6 +208,11 @@ class MarkMatcher {
           std::ranges::count(others, machine) == 0)
         others.push_back(machine);
     }
+    for (const auto& packed : window->packed) {
+      for (const std::string& place : packed.places) {
+        if (std::ranges::count(others, place) == 0) others.push_back(place);
+      }
+    }
     return others.size() < index_.copies();
   }
 

@@ -18,6 +18,16 @@ void add_holders(Message& message, const KnownHold& hold) {
   for (const Copy& copy : hold.copies) {
     if (copy.counts()) *message.add_holders() = copy.recorder->info;
   }
+  const bool is_only_packed = message.holders().empty();
+  for (const Copy& copy : hold.copies) {
+    if (is_only_packed && !copy.is_hot() && copy.readable())
+      *message.add_holders() = copy.recorder->info;
+  }
+  for (const auto& packed : hold.packed) {
+    if (!packed.places.empty() && std::ranges::any_of(packed.keys, &Copy::counts) &&
+        std::ranges::count(message.cold_stores(), packed.name) == 0)
+      message.add_cold_stores(packed.name);
+  }
 }
 
 void add_report(GetStatus::Ticks& ticks, const format::Report& report) {
@@ -71,7 +81,7 @@ protocol::DescribeMark::Reply describe(const Mark& mark) {
   protocol::DescribeMark::Reply reply;
   *reply.mutable_summary() = summarize(mark);
   for (const KnownHold& hold : mark.holds) {
-    if (hold.ended || (hold.is_window() && !hold.is_shown_window())) continue;
+    if (hold.ended || hold.packing || (hold.is_window() && !hold.is_shown_window())) continue;
     protocol::DescribeMark::Hold& described = *reply.add_holds();
     described.set_id(hold.id.bytes());
     described.set_purpose(hold.purpose);

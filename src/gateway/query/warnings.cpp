@@ -5,6 +5,7 @@
 
 #include "base/text.hpp"
 #include "gateway/index/timing.hpp"
+#include "gateway/query/cold_warnings.hpp"
 #include "ledger/rows.hpp"
 
 namespace tickrec::gateway {
@@ -223,6 +224,7 @@ void warn_of_index(GetStatus::Reply& status, const Index& index, os::Time now) {
   warn_of_tight_disks(status, index.fleet());
   warn_of_slow_disks(status, index.fleet());
   warn_of_unnamed_zones(status, index.fleet());
+  warn_of_cold_stores(status, index.fleet());
   for (const auto& [id, recorder] : index.fleet().all()) warn_of_recorder(status, recorder, now);
 }
 

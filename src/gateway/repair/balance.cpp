@@ -27,11 +27,13 @@ bool needs_balancing(const Index& index) {
 }
 
 bool is_on(const KnownHold& hold, const Recorder& recorder) {
-  return !hold.ended && hold.copy_on(recorder) != nullptr;
+  const Copy* const copy = hold.copy_on(recorder);
+  return !hold.ended && copy != nullptr && copy->is_hot();
 }
 
 bool has_spare(const Index& index, const KnownHold& hold) {
-  return std::ranges::count_if(hold.copies, &Copy::stands) > index.copies();
+  return std::ranges::count_if(hold.copies, &Copy::stands) > index.copies() ||
+         hold.standing().machines() > index.copies();
 }
 
 // Whether the hold would be spread as well as it is now, with `to` in place of `from`.
@@ -42,6 +44,7 @@ bool can_move(const Index& index, const KnownHold& hold, const Recorder& from, c
   for (const Copy& copy : hold.copies) {
     if (copy.stands() && copy.recorder != &from) others.add(copy.recorder->info);
   }
+  for (const auto& packed : hold.packed) packed.add_to(others);
   const Goal goal{index.copies(), hold.standing().zones()};
   return (from.usage.overfull() ? goal.in_two_zones() : goal).helped_by(to.info, others);
 }

@@ -38,6 +38,13 @@ class Dispatcher {
                        bytes_sent_by(protocol::call(host_, to, order, time_for(burden))));
   }
 
+  // The same, for an order that sends nothing, and whose reply is wanted.
+  template <typename Request>
+  os::Task<os::Outcome<typename Request::Reply>> ask(const Burden& burden, const Request& order) {
+    const os::Address& to = burden.actor->info.address();
+    return hear(take_on(burden), burden.batch, protocol::call(host_, to, order, time_for(burden)));
+  }
+
   uint64_t done() const { return done_; }
   uint64_t failed() const { return failed_; }
   // Whether orders have lately failed, and none has worked.
@@ -62,6 +69,19 @@ class Dispatcher {
     const Reply reply = co_await call;
     if constexpr (requires { reply.sent_bytes(); }) co_return reply.sent_bytes();
     co_return 0;
+  }
+  template <typename Reply>
+  static os::Task<uint64_t> receive(os::Task<Reply> call, Reply& reply) {
+    reply = co_await call;
+    co_return 0;
+  }
+  template <typename Reply>
+  os::Task<os::Outcome<Reply>> hear(Ends ends, size_t batch, os::Task<Reply> call) {
+    Reply reply;
+    const os::Outcome<> done =
+        co_await see_through(std::move(ends), batch, receive(std::move(call), reply));
+    if (!done) co_return done.error();
+    co_return reply;
   }
   Load load_of(const RecorderId& recorder) const;
   uint64_t window_of(const RecorderId& recorder) const;

@@ -74,7 +74,7 @@ RepairPlan plan_repair(const Index& index, const Mark& mark, os::Time now, unsig
   if (!step) return {.look_again = look_again};
   const Burden burden{step->actors.front(), step->target, mark.batch(), step->bytes};
   return {RepairOrder{burden, step->kind, static_cast<unsigned>(step->copies_left),
-                      std::move(step->holds), std::move(step->keepers)}};
+                      std::move(step->holds), std::move(step->keepers), std::move(step->notes)}};
 }
 
 bool is_safe_from_drain(const Index& index, const Mark& mark, const Recorder& draining) {

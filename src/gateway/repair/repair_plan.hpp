@@ -18,6 +18,7 @@ struct RepairOrder : Burden {
   unsigned copies_left = 0;  // Within a kind, fewest first.
   std::vector<HoldId> holds;
   std::vector<const Recorder*> keepers;
+  protocol::RepairStep<Recorder>::Notes notes;
 };
 
 struct RepairPlan {

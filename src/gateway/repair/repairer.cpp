@@ -20,10 +20,17 @@ constexpr double kPrecautionBytesAtOnce = 2'000'000;
 constexpr double kLeastPrecautionBytes = 2'000'000;
 constexpr double kMostSharers = 100;  // A larger fleet's gateway could give no more orders.
 constexpr os::Duration kPrecautionPause = 10s;
+constexpr size_t kMostOrdersBesideMoving = 64;  // To cold stores.
 // A gateway that keeps restarting never reaches the end of a recorder's grace.
 constexpr os::Duration kTimeToBeDependable = 1min;
 
 bool is_copy(Kind kind) { return kind != Kind::kDropSpares && kind != Kind::kMoveHolds; }
+
+bool replaces_cold_store(const RepairOrder& order, const Mark& mark) {
+  return std::ranges::any_of(mark.holds, [&](const KnownHold& hold) {
+    return std::ranges::count(order.holds, hold.id) > 0 && hold.has_failed_packs();
+  });
+}
 
 }  // namespace
 
@@ -33,6 +40,9 @@ Repairer::Repairer(os::Host& host, const Index& index, const Readiness& readines
       readiness_(readiness),
       dispatcher_(host),
       history_(host, index, dispatcher_),
+      cold_mover_(
+          host, index, dispatcher_,
+          [this] { return readiness_.trusts_view() && running_.size() < kMostOrdersBesideMoving; }),
       precautions_(kPrecautionBytesEachSecond, kPrecautionBytesAtOnce),
       started_(host.loop.now()),
       lot_factor_(host.random() | 1),
@@ -204,6 +214,11 @@ os::Task<os::Outcome<>> Repairer::give(const MarkId& mark, const RepairOrder& or
   if (order.kind == Kind::kDropSpares) {
     auto request = about_holds(protocol::DropSpares());
     for (const Recorder* keeper : order.keepers) *request.add_keepers() = keeper->info;
+    for (const auto& [note, keepers] : order.notes) {
+      protocol::DropSpares::Packed& packed = *request.add_packed();
+      packed.set_note(note.bytes());
+      for (const Recorder* keeper : keepers) *packed.add_keepers() = keeper->info;
+    }
     return dispatcher_.give(order, request);
   }
   auto request = about_holds(protocol::CopyHolds());
@@ -214,6 +229,8 @@ os::Task<os::Outcome<>> Repairer::give(const MarkId& mark, const RepairOrder& or
       }));
   // Only the target knows what other gateways are sending it, and what the mark shares there.
   if (order.kind == Kind::kMoveHolds) request.set_up_to_percent(kCrowdedPercent);
+  if (!request.is_last_copy() && replaces_cold_store(order, *index_.marks().find(mark)))
+    request.set_up_to_percent(kRoomyPercent);
   return dispatcher_.give(order, request);
 }
 

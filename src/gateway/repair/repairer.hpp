@@ -6,6 +6,7 @@
 
 #include "gateway/index/readiness.hpp"
 #include "gateway/repair/balance.hpp"
+#include "gateway/repair/cold_mover.hpp"
 #include "gateway/repair/history_repairer.hpp"
 
 namespace tickrec::gateway {
@@ -68,6 +69,7 @@ class Repairer {
   const Readiness& readiness_;
   Dispatcher dispatcher_;
   HistoryRepairer history_;
+  ColdMover cold_mover_;
 
   // A mark has at most one entry in the agenda, and a few in the queues.
   std::unordered_map<MarkId, os::Time> due_;

@@ -608,6 +608,11 @@ os::Task<protocol::GetStanding::Reply> Member::answer(Caller, protocol::GetStand
   return ledger::read_standing(client_, MarkId(request.mark()));
 }
 
+os::Task<std::vector<format::Tombstone>> Member::read_purges(MarkId first, MarkId last,
+                                                             size_t limit) {
+  return ledger::read_purges(client_, first, last, limit, ledger::Client::kTimeout);
+}
+
 os::Task<protocol::AwaitVouch::Reply> Member::answer(Caller, protocol::AwaitVouch request) {
   std::optional<protocol::Vouch> vouch = co_await watch_->await_vouch(MarkId(request.mark()));
   protocol::AwaitVouch::Reply reply;

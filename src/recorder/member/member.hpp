@@ -55,6 +55,8 @@ class Member {
   os::Task<> sync();
   // The keepers' calendar, or a little less. Nothing, unless a leader has just been heard of.
   std::optional<int64_t> ledger_unix_ms() const;
+  // As ledger::read_purges().
+  os::Task<std::vector<format::Tombstone>> read_purges(MarkId first, MarkId last, size_t limit);
   // Throws unless the ledger has taken it.
   os::Task<> enrol(ledger::Enrol news);
 

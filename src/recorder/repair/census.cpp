@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "os/scope.hpp"
+#include "protocol/cold_copies.hpp"
 #include "protocol/rpc.hpp"
 #include "recorder/store/requests.hpp"
 
@@ -23,9 +24,16 @@ os::Task<> Census::take(const recorder::Holds& here, const Count& count_here,
   const Sightings earlier = std::exchange(sightings, {});
   for (std::vector<HoldId> ids = here.ids(); !ids.empty();) {
     WhichHolds question;
-    for (size_t count = 0; count < kHoldsAskedAtOnce && !ids.empty(); ++count, ids.pop_back())
-      question.add_holds(ids.back().bytes());
     Counted counted;
+    std::set<MarkId> marks;
+    for (size_t count = 0; count < kHoldsAskedAtOnce && !ids.empty(); ++count, ids.pop_back()) {
+      question.add_holds(ids.back().bytes());
+      const Copy* copy = here.find(ids.back());
+      if (copy != nullptr) marks.insert(counted[ids.back()].mark = copy->mark);
+    }
+    if (count_here({}).usage().cold_stores_size() > 0) {
+      for (const MarkId& mark : marks) question.add_marks(mark.bytes());
+    }
     self_ = &hear(count_here(question), counted);
     co_await ask_others(question, counted);
     for (auto& [id, hold] : counted) {
@@ -88,6 +96,21 @@ Census::Recorder& Census::hear(const WhichHolds::Reply& reply, Counted& counted)
     }
   }
   for (const HoldId& id : to_ids<HoldId>(reply.holds())) counted[id].put({&recorder}, began);
+  // Only gateways have hot copies dropped for these.
+  for (const format::Packing& packing : reply.packings()) {
+    for (const format::Packing::Covered& covered : packing.holds()) {
+      const auto hold = counted.find(HoldId(covered.hold().id()));
+      if (hold == counted.end()) continue;
+      protocol::Copy<Recorder> note{&recorder};
+      note.has_bad_packs =
+          protocol::has_bad_packs(recorder.usage, packing.store(), hold->second.mark);
+      std::vector<protocol::Copy<Recorder>>& notes = hold->second.notes[packing.store()];
+      notes.push_back(note);
+      std::erase_if(hold->second.packed,
+                    [&](const auto& old) { return old.store == packing.store(); });
+      hold->second.packed.push_back(protocol::packed_copy(packing.store(), notes, copies_));
+    }
+  }
   return recorder;
 }
 

@@ -20,6 +20,8 @@ class Census {
 
   struct Hold : protocol::Replicated<Recorder> {
     HoldId id;
+    MarkId mark;
+    std::map<Bytes, std::vector<protocol::Copy<Recorder>>> notes;  // That cover it, by store.
     format::Hold::Purpose purpose = format::Hold::WINDOW;
     uint64_t bytes = 0;
   };

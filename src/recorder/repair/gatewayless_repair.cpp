@@ -150,7 +150,9 @@ os::Task<> GatewaylessRepair::repair_mark(Census& census, MarkId mark, Census::H
     }
     const bool may_prove_spare =
         census.silent() > 0 && host_.loop.now() < since + protocol::kLongSilence;
-    const os::Outcome<> taken = co_await os::attempt(take(*step, may_prove_spare));
+    const bool has_packs = std::ranges::any_of(
+        holds, [](const Census::Hold& hold) { return hold.has_failed_packs(); });
+    const os::Outcome<> taken = co_await os::attempt(take(*step, may_prove_spare, has_packs));
     if (taken) {
       census.note(*step, holds);
     } else {
@@ -178,7 +180,8 @@ os::Task<bool> GatewaylessRepair::has_counted_all(const Census& census, MarkId m
   co_return has_all;
 }
 
-os::Task<> GatewaylessRepair::take(const Census::Step& step, bool may_prove_spare) {
+os::Task<> GatewaylessRepair::take(const Census::Step& step, bool may_prove_spare,
+                                   bool replaces_packs) {
   if (step.kind == RepairKind::kDropSpares) {
     protocol::DropSpares order;
     for (const HoldId& hold : step.holds) order.add_holds(hold.bytes());
@@ -190,6 +193,7 @@ os::Task<> GatewaylessRepair::take(const Census::Step& step, bool may_prove_spar
   for (const HoldId& hold : step.holds) order.add_holds(hold.bytes());
   *order.mutable_to() = step.target->info;
   order.set_may_prove_spare(may_prove_spare);
+  if (replaces_packs) order.set_up_to_percent(protocol::kRoomyPercent);
   co_await repairer_.copy_holds(std::move(order));
 }
 

@@ -33,7 +33,7 @@ class GatewaylessRepair {
   os::Task<> repair_session(Census& census, SessionId session);
   os::Task<> repair_mark(Census& census, MarkId mark, Census::Holds& holds, Census::Wish wish);
   os::Task<bool> has_counted_all(const Census& census, MarkId mark);
-  os::Task<> take(const Census::Step& step, bool may_prove_spare);
+  os::Task<> take(const Census::Step& step, bool may_prove_spare, bool replaces_packs);
 
   os::Host& host_;
   Store& store_;

@@ -6,6 +6,7 @@
 #include "protocol/gateway.pb.h"
 #include "protocol/rpc.hpp"
 #include "protocol/spread.hpp"
+#include "recorder/cold/confirm_packs.hpp"
 #include "recorder/repair/leaving.hpp"
 #include "recorder/store/listing.hpp"
 #include "recorder/store/requests.hpp"
@@ -37,6 +38,13 @@ std::vector<ObjectId> unshared_objects(const Copy& copy) {
     if (object->held_pins == 1) ids.push_back(object->id);
   }
   return ids;
+}
+
+// They would keep most of the mark's checkpoints on the disk.
+void drop_split_points(Holds& holds, const MarkId& mark) {
+  for (const HoldId& id : holds.of_mark(mark)) {
+    if (Copy& copy = *holds.find(id); copy.is_unshared()) holds.drop(copy);
+  }
 }
 
 std::vector<ObjectId> missing_in(const Keep::Reply& reply) {
@@ -95,16 +103,16 @@ uint64_t age_ms(const StoredSession* session, const Piece& piece, int64_t now_un
 
 Repairer::Repairer(os::Host& host, Store& store, const protocol::RecorderInfo& self,
                    const std::vector<os::Address>& gateways, Directory& directory, Remaker& remaker,
-                   unsigned copies)
+                   ColdDesk& cold, unsigned copies)
     : host_(host),
       store_(store),
       self_(self),
       gateways_(gateways),
       directory_(directory),
       remaker_(remaker),
+      cold_(cold),
       copies_(copies),
-      object_sender_(
-          host, [&store](std::vector<ObjectId> ids) { return store.objects.read(std::move(ids)); }),
+      object_sender_(host, std::bind_front(&ColdDesk::read, &cold)),
       holds_turnstile_(host.loop, kTooBusy, kHoldsAtOnce, kOrdersWaiting),
       heavy_turnstile_(host.loop, kTooBusy, kHeavyHoldsAtOnce, kHoldsAtOnce),
       sessions_turnstile_(host.loop, kTooBusy, kSessionsAtOnce, kOrdersWaiting),
@@ -133,15 +141,8 @@ os::Task<protocol::CopyHolds::Reply> Repairer::copy_holds(protocol::CopyHolds or
 os::Task<uint64_t> Repairer::copy_hold(HoldId id, const protocol::CopyHolds& order) {
   const os::Address& to = order.to().address();
   const Copy* copy = store_.holds.find(id);
-  if (copy == nullptr || copy->reserved()) {
-    fail(Cause::kUnavailable, "hold {} is not at {}; try another holder", id, self_.address());
-  }
-  Keep request;
-  *request.mutable_hold() = copy->hold();
-  request.set_repair(true);
-  request.set_up_to_percent(order.up_to_percent());
-  request.set_may_prove_spare(order.may_prove_spare());
-  request.set_yields(store_.holds.is_binned(copy->mark) && !order.is_last_copy());
+  if (copy == nullptr || copy->reserved()) co_return co_await copy_from_packs(id, order);
+  Keep request = repair_of(copy->hold(), order);
   // What no other hold here needs is likely to be missing, so it need not be asked about.
   const std::vector<ObjectId> own = unshared_objects(*copy);
   if (is_light(own)) co_await attach(own, request);
@@ -157,15 +158,42 @@ os::Task<uint64_t> Repairer::copy_hold(HoldId id, const protocol::CopyHolds& ord
     co_await attach(missing_in(reply), request);
     reply = co_await object_sender_.deliver(to, request);
   }
+  note_copied(request.hold(), to, reply);
+  co_return bytes;
+}
+
+os::Task<uint64_t> Repairer::copy_from_packs(HoldId id, const protocol::CopyHolds& order) {
+  if (order.mark().size() != MarkId::kSize)
+    fail(Cause::kUnavailable, "hold {} is not at {}; try another holder", id, self_.address());
+  format::Hold hold = co_await cold_.find_hold(MarkId(order.mark()), id);
+  const Keep request = repair_of(std::move(hold), order);
+  const Keep::Reply reply =
+      co_await heavy_turnstile_.pass(object_sender_.deliver(order.to().address(), request));
+  note_copied(request.hold(), order.to().address(), reply);
+  co_return 0;  // Its time says nothing of the link.
+}
+
+Keep Repairer::repair_of(format::Hold hold, const protocol::CopyHolds& order) const {
+  Keep request;
+  request.set_repair(true);
+  request.set_up_to_percent(order.up_to_percent());
+  request.set_may_prove_spare(order.may_prove_spare());
+  request.set_yields(store_.holds.is_binned(MarkId(hold.mark().id())) && !order.is_last_copy());
+  *request.mutable_hold() = std::move(hold);
+  return request;
+}
+
+void Repairer::note_copied(const format::Hold& hold, const os::Address& to,
+                           const Keep::Reply& reply) {
   if (reply.answer() == Keep::Reply::SHARE_FULL) {
     fail(Cause::kDiskFull, "the recorder at {} has no room for repairs; try another", to);
   }
   if (reply.answer() == Keep::Reply::MISSING) {
-    fail(Cause::kUnavailable, "hold {} is damaged at {}; try another holder", id, self_.address());
+    fail(Cause::kUnavailable, "hold {} is damaged at {}; try another holder", HoldId(hold.id()),
+         self_.address());
   }
-  starts_.follow(request.hold(), to);
+  starts_.follow(hold, to);
   ++copied_holds_;
-  co_return bytes;
 }
 
 // While it waited for its turn, another hold may have brought most of its objects.
@@ -249,6 +277,7 @@ os::Task<protocol::DropSpares::Reply> Repairer::drop_spares(protocol::DropSpares
     if (!has_sent)
       fail(Cause::kUnavailable, "its session's start is still being copied; try again");
   }
+  const std::vector<std::string> in_stores = co_await confirm_packs(host_, order, copies_);
   protocol::Spread before;
   before.add(self_);
   std::vector<os::Address> keepers;
@@ -260,10 +289,12 @@ os::Task<protocol::DropSpares::Reply> Repairer::drop_spares(protocol::DropSpares
   const Leaving::Answers answers = co_await leaving.ask(std::move(keepers), kPeerTimeout);
   protocol::Spread after;
   for (const protocol::RecorderInfo& keeper : answers.confirmed_by) after.add(keeper);
+  for (const std::string& place : in_stores) after.add(place, place);
   size_t zones = std::min<size_t>(before.zones(), copies_);
   if (store_.is_overfull()) zones = std::min<size_t>(zones, 2);
   if (after.machines() >= copies_ && after.zones() >= zones) {
     leaving.drop();
+    if (!in_stores.empty()) drop_split_points(store_.holds, MarkId(order.mark()));
     co_return protocol::DropSpares::Reply();
   }
   fail(Cause::kUnavailable,

@@ -5,6 +5,7 @@
 #include "os/turnstile.hpp"
 #include "protocol/inventory.pb.h"
 #include "protocol/object_sender.hpp"
+#include "recorder/cold/cold_desk.hpp"
 #include "recorder/directory/directory.hpp"
 #include "recorder/remaking/remaker.hpp"
 #include "recorder/repair/start_copier.hpp"
@@ -19,7 +20,7 @@ class Repairer {
   // `self` and `gateways` must outlive it.
   Repairer(os::Host& host, Store& store, const protocol::RecorderInfo& self,
            const std::vector<os::Address>& gateways, Directory& directory, Remaker& remaker,
-           unsigned copies);
+           ColdDesk& cold, unsigned copies);
 
   os::Task<protocol::CopyHolds::Reply> copy_holds(protocol::CopyHolds order);
   os::Task<protocol::CopySession::Reply> copy_session(protocol::CopySession order);
@@ -30,6 +31,11 @@ class Repairer {
  private:
   // Returns how many bytes the target lacked.
   os::Task<uint64_t> copy_hold(HoldId id, const protocol::CopyHolds& order);
+  os::Task<uint64_t> copy_from_packs(HoldId id, const protocol::CopyHolds& order);
+  protocol::Keep repair_of(format::Hold hold, const protocol::CopyHolds& order) const;
+  // Throws unless it was.
+  void note_copied(const format::Hold& hold, const os::Address& to,
+                   const protocol::Keep::Reply& reply);
   os::Task<protocol::Keep::Reply> deliver_if_heavy(os::Address to, const protocol::Keep& request,
                                                    uint64_t& bytes);
   os::Task<> attach(std::vector<ObjectId> ids, protocol::Keep& request);
@@ -47,6 +53,7 @@ class Repairer {
   const std::vector<os::Address>& gateways_;
   Directory& directory_;
   Remaker& remaker_;
+  ColdDesk& cold_;
   unsigned copies_;
   protocol::ObjectSender object_sender_;
   os::Turnstile holds_turnstile_;

@@ -24,6 +24,7 @@ Bytes summarise(const format::Hold& hold) {
   *summary.mutable_window() = format::to_steps(format::window_of(hold));
   *summary.mutable_asked() = hold.asked();
   summary.set_shortened(hold.shortened());
+  if (hold.has_packing()) *summary.mutable_packing() = hold.packing();
   *summary.mutable_session() = hold.session();
   summary.mutable_session()->clear_config();
   return summary.SerializeAsString();

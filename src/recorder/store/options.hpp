@@ -8,7 +8,27 @@
 #include "os/host.hpp"
 #include "protocol/recent_tombstones.hpp"
 
+namespace tickrec::cold {
+class Bucket;
+}
+
 namespace tickrec::recorder {
+
+struct ColdStoreOptions {
+  std::string name;  // For people.
+  unsigned copies = 1;
+  std::function<std::shared_ptr<cold::Bucket>(os::Host&)> open;
+};
+
+struct ColdOptions {
+  std::vector<ColdStoreOptions> stores;
+  os::Duration after{};  // Marks move at this age. 0: none do.
+  // A round of the scrub takes at least this long. It asks for every pack, and reads one in so
+  // many.
+  os::Duration scrub_period = std::chrono::hours(1);
+  unsigned rounds_to_read_all = 168;
+  os::Duration time_per_pack = std::chrono::milliseconds(200);
+};
 
 struct RecorderOptions {
   os::Address listen;
@@ -35,6 +55,7 @@ struct RecorderOptions {
   // Once its marks take this much, the rooms that it places are spread over the whole fleet.
   uint64_t large_bytes = 5'000'000'000;
   ledger::Options ledger;
+  ColdOptions cold;
 };
 
 }  // namespace tickrec::recorder

@@ -57,6 +57,7 @@ void check_piece(const Piece& piece) {
 void check_streamed(const Piece& piece) {
   check_piece(piece);
   if (piece.kind() == Piece::RANGE) fail(Cause::kInvalid, "only a hold may name a range");
+  if (piece.kind() == Piece::PACKS) fail(Cause::kInvalid, "only a hold may name packs");
 }
 
 void check_held(const Piece& piece) {
@@ -64,6 +65,18 @@ void check_held(const Piece& piece) {
   if (piece.kind() == Piece::RECIPE) fail(Cause::kInvalid, "no hold may rest on a recipe");
   if (piece.kind() == Piece::RANGE && piece.objects_size() > 1)
     fail(Cause::kInvalid, "a range has only one list");
+}
+
+// Hot copies are dropped on the strength of a note.
+void check_note(const Caller& caller, const format::Hold& hold) {
+  const bool is_note = hold.purpose() == format::Hold::PACKED;
+  const int notes = std::ranges::count(hold.pieces(), Piece::PACKS, &Piece::kind);
+  if (!is_note && notes == 0 && !hold.has_packing()) return;
+  caller.require(protocol::kServers, "move a mark to a cold store");
+  if (!is_note || notes != 1 || hold.pieces_size() != 1 || hold.packing().store().empty())
+    fail(Cause::kInvalid, "a note of packs has one piece and one store, and nothing else");
+  for (const format::Packing::Covered& covered : hold.packing().holds())
+    check_id<HoldId>(covered.hold().id());
 }
 
 }  // namespace
@@ -78,6 +91,7 @@ std::vector<Piece> checked_list(const format::Object& list) {
   for (const Piece& piece : pieces) {
     check_held(piece);
     if (piece.kind() == Piece::RANGE) fail(Cause::kInvalid, "a range cannot list another");
+    if (piece.kind() == Piece::PACKS) fail(Cause::kInvalid, "a range cannot list packs");
   }
   if (format::pack_list(pieces).id() != list.id())
     fail(Cause::kInvalid, "this recorder would not write that list so; name every piece");
@@ -111,6 +125,7 @@ void check(const Caller& caller, const protocol::Keep& request) {
   for (const Bytes& list : request.lists()) bytes += list.size();
   check_hold_size(bytes);
   for (const Piece& piece : hold.pieces()) check_held(piece);
+  check_note(caller, hold);
 }
 
 void check(const Caller& caller, const protocol::Remake& request) {

@@ -380,7 +380,7 @@ Store::Progress Store::advance(Attempt& attempt) {
     unsynced.push_back(copy.record.place());
     return volume.sync(std::move(unsynced));
   }
-  if (attempt.repair && copy.reserved())
+  if (attempt.repair && copy.reserved() && copy.purpose != format::Hold::PACKED)
     settled_at_ = std::max(settled_at_, loop_.now() + kSettlingTime);
   if (!attempt.repair && copy.reserved() && !copy.pins.is_outside_share() && on_new_hold)
     on_new_hold(copy.id, copy.own_bytes());
@@ -500,7 +500,9 @@ os::Task<> Store::publish_releases() {
 void Store::publish_tombstones() {
   for (const MarkId& mark : tombstones.publish()) {
     for (const HoldId& id : holds.of_mark(mark)) {
-      if (tombstones.ends(mark, id)) holds.end(*holds.find(id));
+      if (!tombstones.ends(mark, id)) continue;
+      if (holds.find(id)->purpose == format::Hold::PACKED && on_note_ended) on_note_ended(mark);
+      holds.end(*holds.find(id));
     }
   }
 }

@@ -66,6 +66,8 @@ class Store {
   std::function<void(const HoldId&, uint64_t bytes)> on_new_hold;
   // Tries to free this many bytes of the bin with no purge. It may be unset, and does not throw.
   std::function<os::Task<>(uint64_t bytes, bool is_for_room)> thin_bin;
+  // A tombstone has ended a hold of purpose PACKED. It may be unset.
+  std::function<void(const MarkId&)> on_note_ended;
   uint64_t keeper_bytes = 0;  // Of the ledger's files.
   // These two are as in Usage.
   bool is_overfull() const {

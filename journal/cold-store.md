@@ -1,0 +1,55 @@
+# Old marks in a bucket
+
+A studio keeps reports for 90 days and marks for years, and each mark took its bytes three times on recorders' disks.
+The aim was a store that holds old marks with no new commands, and leaves no mark with one copy, or one copy of its key.
+
+## Where it joins the cluster
+
+The plan was a special recorder whose packs are in a bucket. Nothing but the last row was built.
+
+| Option | Judgement |
+|---|---|
+| One such recorder in front of each bucket | A replicated store and one hot copy are on two recorders. Destroy those two, and the mark waits for an operator to start another, with a key that they kept somewhere. Two such recorders are two writers, and MinIO ignores `If-Match` on deletes |
+| The same, as an `os::Disk` under today's recorder | The least code, with the same fault. Each small sync would be an object, and the scrub would read the bucket four times a day |
+| A hot copy turns into a cold one in place | A hold's record never changes. To drop it and keep it again leaves two copies meanwhile |
+| **A note of the packs is one more hold of the mark** | Chosen. Repair puts its keys on three machines, purges end it, and the directory finds it, with no new code. Any of the three serves the mark |
+
+The planner sees a store as one or two more machines, so hot copies go as any spare does, and come back as after any loss.
+
+## Packs
+
+| Option | Judgement |
+|---|---|
+| An object for each file | 622 requests and 1.33 s for a mark, in a prototype |
+| A pack for each session, and shared ones for maps | A purge rewrites a pack, which needs one writer |
+| Packs for each mark alone | No sharing to get wrong. But four reference marks would take about twice the room, and each mark of a large engine its whole build |
+| **Packs cut by content, with a claim for each mark** | Chosen. Four reference marks on two maps took 57 MB, where one hot copy of them took 53 |
+
+Packs are read whole. Ranges would save bytes, but a re-run asks each holder for 1 MB at a time, so a 20 MB world would wait for twenty requests in a row from a last holder.
+Keys follow from the objects' ids, so there is no master key to lose, and two marks can share a pack without asking each other.
+
+What we assume of S3 was checked against Amazon's pages. A write is seen by later reads and listings. A listing may be short and yet not the last, so an empty page deletes nothing.
+`If-None-Match: *` is used only for the store's id. Signatures are tested with Amazon's own examples. Only MinIO has been run, and no NFS.
+
+## What went wrong
+
+- The simulation's seed 23 packed a press that two recorders had taken and repair had given a third copy. Its room then withdrew it, and the note lived on.
+  A note now ends when all its holds have, and claims name their holds, so that the room's next attempt keeps its own.
+- Only marks with all their copies were packed at first, and only from hot copies. In seeds 59 and 82 a store was emptied while the shares were full, so its marks could be neither copied back nor packed again.
+- A second model flipped a bit in every pack of one store. Re-runs mended only what they read, and the mark was lost once the other store was emptied too. Any damage now hurries the scrub.
+- `show` first listed the note among a mark's holds. `backup` would have waited for ever to copy it, in 0.3.0 too. No reader sees a note now.
+- Orders to pack first waited for the upload. A slow store would have timed them out, and halved the pace of real repairs. They now return at once.
+
+## Trade-offs
+
+When a store fails, copies that make up for it stop at 80% of a share. Years of marks do not fit, and to fill the shares would stop F8 for a fifth more marks.
+The rest stay at their other copies, and are listed as short.
+
+The three holders of a note each read a mark back, so a move downloads it four times. That proves their keys and that they see one store, which no cheaper check does.
+
+## Not done
+
+- Backups still use a folder of plain files, which every command opens as an export. They read cold marks as any reader does, but cannot be written to a bucket.
+  That needs a key of the operator's for the notes, and `ObjectFolder` behind an interface that knows which mark an object is for.
+- The load driver has no store among its faults.
+- A re-run fetches from the holders of a note even while a hot copy answers, which costs downloads. Lookups could name the hot holder first.

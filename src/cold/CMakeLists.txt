@@ -1,0 +1,1 @@
+tickrec_library(cold LINKS tickrec_format tickrec_http_client TEST_LINKS tickrec_sim)

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "cold/note.pb.h"
+#include "cold/pack_store.hpp"
+#include "format/records.hpp"
+
+namespace tickrec::cold {
+
+// The note as a piece of kind PACKS, whose steps span those of its holds' pieces.
+format::Packed pack_note(const Note& note);
+// From the contents of that piece's objects. Throws kDamaged.
+Note unpack_note(std::span<const Bytes> contents);
+
+// Equal for all notes of the same holds. A note's hold has an id that begins with its tag.
+Claimant claimant_of(const Note& note);
+
+std::vector<ObjectId> ids_of(const PackEntry& pack);
+
+}  // namespace tickrec::cold
