@@ -8,7 +8,7 @@
 
 #include "base/files.hpp"
 #include "base/text.hpp"
-#include "cli/target.hpp"
+#include "cli/placement.hpp"
 #include "rerun/bisect/bisect.hpp"
 
 namespace tickrec::cli {
@@ -107,6 +107,7 @@ std::string text_of(const rerun::Bisection& result) {
 
 struct Bisect {
   Target target;
+  Placement placement;
   std::string good, bad, make, build, check;
   std::vector<std::string> renames;
 
@@ -121,13 +122,17 @@ struct Bisect {
                        "A recorded name, and what some commits call it: Enemy::health=hp");
     arguments.optional("--ignore", target.ignored_paths,
                        "A path to leave out when values are compared");
+    placement.declare(arguments);
   }
 
   Exit run(Context& context) const {
+    placement.check(target);
     const auto recording = target.open(context);
     rerun::Trial trial = target.trial(*recording, "", check);
     if (trial.steps.first >= trial.steps.last)
       fail(Cause::kInvalid, "a bisect needs steps to play; give --from an earlier step");
+    placement.spread(context, *recording, trial);
+    trial.cache = cache_folder(context);
     trial.progress = [show = trial.progress](Step reached, StepRange steps) {
       stop_if_asked();
       show(reached, steps);
@@ -151,7 +156,7 @@ struct Bisect {
     };
     put_off_stop_signals();
     const rerun::Bisection result =
-        rerun::bisect({*recording, trial, renames}, {good, bad, build_commit, tell, job_count({})});
+        rerun::bisect({*recording, trial, renames}, {good, bad, build_commit, tell});
     Context::progress("");
     context.json() ? Context::print(json_of(result)) : fmt::print("{}", text_of(result));
     if (!result.is_put_back) return Exit::kCouldNotRun;

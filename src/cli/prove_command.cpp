@@ -38,10 +38,6 @@ struct Prove {
     rerun::Trial trial = target.trial(*recording, build, check);
     trial.prove = true;
     trial.jobs = job_count(placement.jobs);
-    if (const auto summary = run_on(workers.get(), *recording, trial)) {
-      print_proof(context, *summary);
-      return exit_for(summary->conclusion);
-    }
     trial.cache = cache_folder(context);
     std::optional<StepRange> printed;
     trial.on_window = [&](rerun::Report window) {
@@ -50,17 +46,22 @@ struct Prove {
       print(context, summarize(window));
       Context::flush();
     };
-    const rerun::Report report = rerun::run_trial(*recording, trial);
-    rerun::Summary summary = summarize(report);
-    if (printed != report.steps) {
-      summary.text =
-          fmt::format("\nTried again from step {}.\n{}", report.steps.first, summary.text);
-    } else {
-      summary.text =
-          report.is_void() ? "" : untried_line(report) + proof_line(report.proof.value());
-    }
-    print_proof(context, summary);
-    return exit_for(summary.conclusion);
+    const auto prove_here = [&](const rerun::Trial& proof) {
+      const rerun::Report report = rerun::run_trial(*recording, proof);
+      rerun::Summary summary = summarize(report);
+      if (printed != report.steps) {
+        summary.text =
+            fmt::format("\nTried again from step {}.\n{}", report.steps.first, summary.text);
+      } else {
+        summary.text =
+            report.is_void() ? "" : untried_line(report) + proof_line(report.proof.value());
+      }
+      return summary;
+    };
+    std::optional<rerun::Summary> summary = run_on(workers.get(), *recording, trial, prove_here);
+    if (!summary) summary = prove_here(trial);
+    print_proof(context, *summary);
+    return exit_for(summary->conclusion);
   }
 };
 

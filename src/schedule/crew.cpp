@@ -20,7 +20,17 @@ constexpr os::Duration kLookAgainAfter = 200ms;
 constexpr unsigned kMostFailures = 3;
 constexpr size_t kWorkersToChooseFrom = 16;
 
+os::Task<bool> no_more() { co_return false; }
+
 }  // namespace
+
+struct Crew::Taken {
+  explicit Taken(Errand errand) : errand(std::move(errand)) {}
+  bool is_wanted() const { return !errand.is_wanted || errand.is_wanted(); }
+
+  Errand errand;
+  std::vector<Error> failures;
+};
 
 Crew::Crew(os::Host& host, const protocol::Settings& settings, Options options)
     : host_(host), settings_(settings), options_(std::move(options)), scheduler_(host) {}
@@ -43,33 +53,45 @@ size_t Crew::slots() const {
   return std::min(slots, options_.most_at_once);
 }
 
-os::Task<std::map<size_t, Error>> Crew::run(Errands errands) {
-  std::deque<size_t> waiting(errands.work.size());
-  std::iota(waiting.begin(), waiting.end(), 0);
-  // The short ones then fill the cores that would be idle at the end.
-  std::ranges::stable_sort(waiting, std::greater(),
-                           [&](size_t place) { return errands.work[place]; });
-  std::map<size_t, Error> unanswered;
-  for (const size_t place : waiting)
-    unanswered.emplace(place, Error(Cause::kUnavailable, "no worker is up"));
-  std::vector<unsigned> failures(waiting.size());
-  os::Group<size_t> dealing(host_.loop);
+os::Task<> Crew::run(Supply supply) {
+  using Key = std::shared_ptr<Taken>;  // Null for the wait for more.
+  std::deque<Key> undealt;
+  size_t dealt = 0;
+  bool is_open = true;
+  os::Group<Key, bool> tasks(host_.loop);
+  tasks.add(nullptr, supply.await_more());
   for (;;) {
-    // One waits at each worker, so that no slot is idle for a round trip.
-    const size_t most = std::min(slots() + workers_.size(), options_.most_at_once);
-    for (; !waiting.empty() && dealing.pending() < most; waiting.pop_front())
-      dealing.add(waiting.front(), deal(errands, waiting.front()));
-    if (dealing.pending() == 0) co_return unanswered;
-    auto ended = co_await dealing.next(last_look_ + kLookEvery);
-    const bool has_failed = ended && !ended->outcome;
-    if (has_failed) {
-      const Error& error = unanswered.at(ended->key) = ended->outcome.error();
+    const size_t lines = options_.fills_lines ? workers_.size() : 0;
+    for (; dealt < std::min(slots() + lines, options_.most_at_once); ++dealt) {
+      if (undealt.empty()) {
+        std::optional<Errand> errand = supply.next();
+        if (!errand) break;
+        undealt.push_back(std::make_shared<Taken>(*std::move(errand)));
+      }
+      tasks.add(undealt.front(), deal(undealt.front()->errand));
+      undealt.pop_front();
+    }
+    for (; dealt == 0 && !undealt.empty(); undealt.pop_front())
+      undealt.front()->errand.give_up(undealt.front()->failures.back());
+    if (dealt == 0 && !is_open) co_return;
+
+    auto ended = co_await tasks.next(last_look_ + kLookEvery);
+    if (ended && !ended->key) {
+      is_open = *ended->outcome;
+      if (is_open) tasks.add(nullptr, supply.await_more());
+      ended.reset();
+    }
+    if (ended) --dealt;
+    const bool has_failed = ended && !ended->outcome && ended->key->is_wanted();
+    if (ended && !ended->outcome) {
+      const Error& error = ended->key->failures.emplace_back(ended->outcome.error());
       if (error.cause() == Cause::kDenied) throw Error(error);
-      ++retries_;
-      if (is_workers_own(error) && ++failures[ended->key] < kMostFailures)
-        waiting.push_back(ended->key);
-    } else if (ended) {
-      unanswered.erase(ended->key);
+      if (has_failed) ++retries_;
+      if (has_failed && is_workers_own(error) && ended->key->failures.size() < kMostFailures) {
+        undealt.push_back(ended->key);
+      } else {
+        ended->key->errand.give_up(error);
+      }
     }
     if (host_.loop.now() < last_look_ + (has_failed ? kLookAgainAfter : kLookEvery)) continue;
     const os::Duration patience = workers_.empty() ? os::Duration() : kWorkerReturn;
@@ -77,10 +99,31 @@ os::Task<std::map<size_t, Error>> Crew::run(Errands errands) {
   }
 }
 
-os::Task<> Crew::deal(const Errands& errands, size_t place) {
-  protocol::Query query = errands.query(place);
+os::Task<std::map<size_t, Error>> Crew::run(Errands errands) {
+  std::deque<size_t> waiting(errands.work.size());
+  std::iota(waiting.begin(), waiting.end(), 0);
+  // The short ones then fill the cores that would be idle at the end.
+  std::ranges::stable_sort(waiting, std::greater(),
+                           [&](size_t place) { return errands.work[place]; });
+  std::map<size_t, Error> unanswered;
+  Supply supply{.await_more = no_more};
+  supply.next = [&]() -> std::optional<Errand> {
+    if (waiting.empty()) return std::nullopt;
+    const size_t place = waiting.front();
+    waiting.pop_front();
+    return Errand{errands.work[place], errands.query(place), std::bind_front(errands.take, place),
+                  [&unanswered, place](const Error& error) { unanswered.emplace(place, error); }};
+  };
+  co_await run(std::move(supply));
+  for (const size_t place : waiting)
+    unanswered.emplace(place, Error(Cause::kUnavailable, "no worker is up"));
+  co_return unanswered;
+}
+
+os::Task<bool> Crew::deal(Errand& errand) {
+  protocol::Query& query = errand.query;
   query.set_urgency(options_.urgency);
-  query.set_work_ms(std::clamp<int64_t>(errands.work[place] / 1ms, 1, UINT32_MAX));
+  query.set_work_ms(std::clamp<int64_t>(errand.work / 1ms, 1, UINT32_MAX));
   const auto some_workers = [this] {
     return most_promising(workers_, kWorkersToChooseFrom, host_.random);
   };
@@ -88,11 +131,14 @@ os::Task<> Crew::deal(const Errands& errands, size_t place) {
                             .timeout = kTimeout,
                             .waits = false,
                             .avoided_machines = options_.avoided_machines};
-  auto dealing = scheduler_.deal(query, in_one_piece(query), choice);
+  Job job = in_one_piece(query);
+  job.is_wanted = errand.is_wanted;
+  auto dealing = scheduler_.deal(query, std::move(job), choice);
   const Dealt dealt = co_await dealing;
   if (!dealt.whole) fail(Cause::kUnavailable, "a worker gave no answer");
   retries_ += std::ranges::count(dealt.plays, false, &Played::was_withdrawn_unbegun) - 1;
-  errands.take(place, dealt);
+  errand.take(dealt);
+  co_return true;
 }
 
 }  // namespace tickrec::schedule

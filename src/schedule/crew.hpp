@@ -16,11 +16,30 @@ class Crew {
     size_t most_at_once = SIZE_MAX;
     std::function<bool(const WorkerLoad&)> is_able;
     std::set<std::string> avoided_machines;  // As WorkerChoice has them.
+    // One more job waits at each worker, so that no slot is idle for a round trip. That suits jobs
+    // of one length: a short one could wait behind a long one.
+    bool fills_lines = true;
   };
-  struct Errands {
-    std::vector<os::Duration> work;  // About how much processor time each needs.
-    std::function<protocol::Query(size_t place)> query;  // Without its urgency and work.
+  struct Errand {
+    os::Duration work{};    // About how much processor time it needs.
+    protocol::Query query;  // Without its urgency and work.
     // `dealt` has a whole answer. What this throws counts as that worker's error.
+    std::function<void(const Dealt& dealt)> take;
+    // Called instead, with the last error, if it gets no answer.
+    std::function<void(const Error&)> give_up;
+    std::function<bool()> is_wanted;  // As a Job's.
+  };
+  // Jobs that become known as others end.
+  struct Supply {
+    // Called whenever a slot is free. Nothing if there is no job now.
+    std::function<std::optional<Errand>()> next;
+    // Ends once there may be another, or with false once there will be none.
+    std::function<os::Task<bool>()> await_more;
+  };
+  // Jobs that are all known.
+  struct Errands {
+    std::vector<os::Duration> work;
+    std::function<protocol::Query(size_t place)> query;
     std::function<void(size_t place, const Dealt& dealt)> take;
   };
 
@@ -31,14 +50,19 @@ class Crew {
   os::Task<> gather() { return look_for_workers({}); }
   // How many jobs are played at once. 0 if no worker answered.
   size_t slots() const;
-  // Gives the last error of each job that got no answer. It throws only kDenied.
+  // Ends when no more will come, and each that it has taken is answered or given up. With no worker
+  // it takes none. It throws only kDenied.
+  os::Task<> run(Supply supply);
+  // The same, the longest first. Gives the last error of each job that got no answer.
   os::Task<std::map<size_t, Error>> run(Errands errands);
   // How often a job was given to a further worker.
   uint64_t retries() const { return retries_; }
 
  private:
+  struct Taken;
+
   os::Task<> look_for_workers(os::Duration patience);
-  os::Task<> deal(const Errands& errands, size_t place);
+  os::Task<bool> deal(Errand& errand);
 
   os::Host& host_;
   const protocol::Settings& settings_;

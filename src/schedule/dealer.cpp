@@ -303,7 +303,7 @@ Dealer::Table Dealer::table() {
          .preparing = seconds(segment.time_to_prepare),
          .can_start = course_.can_start(place) && !(segment.is_fragile && has_lost_fragile_starts_),
          .is_finished = course_.is_finished(place),
-         .may_hedge = query_.urgency() == Query::PERSON});
+         .may_hedge = is_awaited()});
     own_cpu += table.legs.back().work + table.legs.back().preparing;
   }
   for (Seat& seat : seats_) {
@@ -345,6 +345,8 @@ std::set<os::Address> Dealer::workers_where(const std::function<bool(const Hand&
 }
 
 // ---- Dealing ----
+
+bool Dealer::is_awaited() const { return job_.is_awaited || query_.urgency() == Query::PERSON; }
 
 // A view mostly waits for its holders, and a batch has nobody to be quick for.
 bool Dealer::waits_for_cores() const {
@@ -458,8 +460,7 @@ void Dealer::improve(Table& now) {
   }
   steer(now, plan);
 
-  if (room > 0 && (query_.urgency() == Query::PERSON || now.has_still_play))
-    look_for_cores(now, plan.finish, room);
+  if (room > 0 && (is_awaited() || now.has_still_play)) look_for_cores(now, plan.finish, room);
 }
 
 void Dealer::look_for_cores(Table& now, double finish, size_t room) {

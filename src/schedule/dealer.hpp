@@ -63,6 +63,7 @@ class Dealer {
   bool cover(const Table& table, size_t uncovered);
   void improve(Table& now);
   void look_for_cores(Table& now, double finish, size_t room);
+  bool is_awaited() const;
   bool waits_for_cores() const;
   double finish_of_a_segment(Core core) const;
   std::vector<WorkerLoad> best_cores(size_t most, bool may_wait) const;

@@ -55,6 +55,8 @@ struct WorkerChoice {
 struct Job {
   std::vector<Segment> segments;
   os::Duration time_for_a_step{};
+  // A person waits for it, though it gives way to others at the workers. So it is hedged too.
+  bool is_awaited = false;
   size_t most_plays = SIZE_MAX;  // At once, but for those that replace or race another.
   // Query::play for one that is meant for the segments from `first` to before `end`. If this is
   // null, there is one segment, and the query has all.

@@ -8,7 +8,7 @@
 #include "game/loader/definition.hpp"
 #include "protocol/gateway.pb.h"
 #include "rerun/causes/blame.hpp"
-#include "rerun/remote/interval_workers.hpp"
+#include "rerun/remote/patch_workers.hpp"
 #include "rerun/trial/batch.hpp"
 #include "worker/frames.hpp"
 
@@ -188,7 +188,7 @@ std::string Views::answer(const Query& query, const Bench& bench) {
     common["has_files"] = trial.files != nullptr;
   }
   if (play == report_view && trial.patched)
-    trial.workers = rerun::interval_workers(bench.settings, recording(), trial, query.urgency());
+    rerun::use_workers(trial, bench.settings, recording(), {.urgency = query.urgency()});
   if (play != nullptr) return with_members(play(query, recording(), std::move(trial)), common);
 
   // Marks of one session share a play only if the patch takes over at the same step.

@@ -165,8 +165,7 @@ class CommitSearch {
         !good_.contains(culprit.parents[0]))
       return;
     const Built& parent = good_.at(culprit.parents[0]);
-    const std::optional<FailedPlay> play =
-        plays_.find_failing_variation(parent.library, *failure, options_.jobs);
+    const std::optional<FailedPlay> play = plays_.find_failing_variation(parent.library, *failure);
     if (!play || plays_.fails(good_.at(ends_.good.id).library, *play) != false) return;
 
     std::vector<std::string> passing{ends_.good.id}, suspects;

@@ -21,7 +21,6 @@ struct BisectOptions {
   // has none.
   std::function<SharedBytes(const Commit&)> build;
   std::function<void(const TriedCommit&)> on_tried;
-  unsigned jobs = 1;  // How many variations of the inputs may play at once.
 };
 
 // Its texts are whole sentences, safe for a terminal.

@@ -103,11 +103,10 @@ void WindowPlays::with_run(const SharedBytes& library,
 }
 
 std::optional<FailedPlay> WindowPlays::find_failing_variation(const SharedBytes& library,
-                                                              Step failure, unsigned jobs) const {
+                                                              Step failure) const {
   std::optional<FailedPlay> found;
-  with_run(library, [&](Trial trial, const PatchRun& run) {
+  with_run(library, [&](const Trial& trial, const PatchRun& run) {
     if (run.report.subject().first_failure()) return;
-    trial.jobs = jobs;
     found = play_in_other_ways(recording_, trial, run, failure, Search::kForFailures, {}).failure;
     if (found && (!ends_alike(found->ending, run.report.original) || found->play.records.empty() ||
                   found->play.seed))
@@ -138,6 +137,8 @@ std::optional<WindowPlays> WindowPlays::from_step_0() const {
 Trial WindowPlays::trial_of(const SharedBytes& library) const {
   Trial trial = trial_;
   trial.patched = library;
+  // From step 0 it has only the stones of the recorded worlds, which serve every commit.
+  if (trial.steps.first != Step(0)) trial.cache.clear();
   return trial;
 }
 

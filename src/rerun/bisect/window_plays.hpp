@@ -33,8 +33,7 @@ class WindowPlays {
 
   // For a build that passes the recorded inputs: a variation of them, as a proof makes, in which it
   // fails as the original does in `failure`. Nothing if none is found, or they cannot be played.
-  std::optional<FailedPlay> find_failing_variation(const SharedBytes& library, Step failure,
-                                                   unsigned jobs) const;
+  std::optional<FailedPlay> find_failing_variation(const SharedBytes& library, Step failure) const;
   // Nothing if it cannot be played.
   std::optional<bool> fails(const SharedBytes& library, const FailedPlay& variation) const;
 

@@ -14,6 +14,7 @@ namespace {
 
 // Fewer are unlikely to have a checkpoint among them, and asking costs every recorder a call.
 constexpr uint64_t kStepsWorthALook = 600;
+constexpr uint64_t kSecondsOfLongSteps = 120;
 constexpr size_t kMostIntervals = 256;
 // A world's file, the pages that the game writes, and those that its watcher and hasher copy.
 constexpr uint64_t kWorldsInAPlay = 4;
@@ -45,10 +46,15 @@ class IntervalJob {
       workers = nullptr;
       query = {};
     }
+    // Rule 43: a session's many intervals give way to other people's windows.
+    const bool is_awaited = query.urgency() == protocol::Query::PERSON;
+    if (workers != nullptr && is_long(recording_.session(), intervals_.steps))
+      query.set_urgency(protocol::Query::BATCH);
     os::RealHost real(workers != nullptr ? workers->credentials : os::Credentials());
     std::vector<schedule::WorkerLoad> found;
     if (workers != nullptr) found = real.run(workers->find(real.host()));
     schedule::Job job = job_for(workers);
+    job.is_awaited = is_awaited;
     SharedRecording shared(recording_);
     const auto play_here = [&](const Bytes& play, const schedule::PlayWatcher& watcher,
                                const std::stop_token& stop) {
@@ -168,6 +174,10 @@ class IntervalJob {
 };
 
 }  // namespace
+
+bool is_long(const format::SessionInfo& session, StepRange steps) {
+  return steps.last - steps.first >= kSecondsOfLongSteps * session.steps_per_second();
+}
 
 Bytes pack_for_workers(BytesView library) {
   return format::compress(format::without_debug_info(library));

@@ -51,6 +51,9 @@ struct Agreement {
   std::optional<BareWorld> world;
 };
 
+// Whether they reach far beyond any usual window.
+bool is_long(const format::SessionInfo& session, StepRange steps);
+
 // The steps strictly inside `steps` at which a checkpoint lets a play start, in order.
 std::vector<Step> checkpoints_among(Recording& recording, StepRange steps);
 

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "rerun/remote/interval_workers.hpp"
+#include "rerun/remote/patch_workers.hpp"
 #include "rerun/remote/search.hpp"
 #include "rerun/remote/summary.hpp"
 #include "rerun/trial/allowed_imports.hpp"
@@ -152,8 +152,11 @@ TrialResult carry_out(const TrialRequest& request, Bytes patched, const Cluster&
         play_asked_intervals(*recording, trial, request.intervals(), watcher);
     times.end("play");
   } else if (request.is_a_case()) {
-    if (settings != nullptr)
-      trial.workers = interval_workers(*settings, *recording, trial, protocol::Query::BATCH);
+    // A batch's cases fill the workers already, and shares would only wait behind them.
+    if (settings != nullptr) {
+      use_workers(trial, *settings, *recording,
+                  {.urgency = protocol::Query::BATCH, .takes_shares = false});
+    }
     result.set_json(to_line(full_report(*recording, trial)));
   } else if (request.has_search_from()) {
     *result.mutable_searched() = search_piece(*recording, trial, Step(request.search_from()));

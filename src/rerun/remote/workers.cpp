@@ -1,12 +1,8 @@
 #include "rerun/remote/workers.hpp"
 
-#include "base/limits.hpp"
-#include "base/text.hpp"
 #include "os/detector.hpp"
-#include "rerun/remote/interval_workers.hpp"
 #include "rerun/remote/window_job.hpp"
 #include "rerun/replay/opening.hpp"
-#include "rerun/trial/batch.hpp"
 #include "schedule/roster.hpp"
 
 namespace tickrec::rerun {
@@ -18,15 +14,8 @@ using protocol::WorkerLoad;
 // A worker has a limit of its own, and says so. This leaves it time for a wait in its queue too.
 constexpr os::Duration kTimeout = 30min;
 constexpr int kPlaysInAProof = 50;
-// A share of a proof plays for about this long, so that others get their turns (rule 43). But each
-// must link the patch anew, and that may take only a part of its time.
-constexpr os::Duration kTimeForAShare = 2s;
-constexpr os::Duration kTimeToLinkByte = 100ns;
-constexpr int kPlayForEachOpening = 4;
 // With so many intervals to play, a patch gains more from being split than from one worker's cache.
 constexpr uint64_t kIntervalsWorthSplitting = 3;
-
-bool gives_older_verdicts(const WorkerLoad& worker) { return worker.rules() < kVerdictRules; }
 
 // For a server that has not yet said where it is. None if its host tells no workers apart.
 std::set<std::string> machines_at(const os::Address& server,
@@ -54,17 +43,6 @@ Summary summary_in(const TrialResult& result) {
 }
 
 }  // namespace
-
-protocol::Query query_for(const TrialRequest& request, const Trial& trial,
-                          const std::string& token) {
-  protocol::Query query;
-  query.set_play(request.SerializeAsString());
-  query.set_token(token);
-  if (trial.patched) query.set_body(pack_patch(*trial.patched, trial.files.get()));
-  if (query.ByteSizeLong() > limits::kMessageBytes - limits::kKiB)
-    fail(Cause::kUnavailable, "the patch is too large to send to a worker");
-  return query;
-}
 
 Workers::Workers(os::RealHost& real, const protocol::Settings& settings, Options options)
     : real_(real),
@@ -102,7 +80,8 @@ void Workers::leave_out_busy_machines(const ClusterRecording& recording) {
   if (!std::ranges::all_of(listed_, is_avoided)) std::erase_if(choice_.probed, is_avoided);
 }
 
-std::optional<Summary> Workers::run(ClusterRecording& recording, const Trial& trial) {
+std::optional<Summary> Workers::run(ClusterRecording& recording, const Trial& trial,
+                                    const Coordinate& coordinate) {
   StageTimes times = trial.stage_times.value_or(StageTimes());
   times.end("locate");
   if (auto finished = real_.run(finding_.next())) *finished->outcome;
@@ -114,7 +93,7 @@ std::optional<Summary> Workers::run(ClusterRecording& recording, const Trial& tr
   try {
     if (!trial.patched && !trial.check) summary = run_in_segments(recording, trial);
     if (trial.prove || may_play_many_intervals(recording, trial))
-      summary = run_spread(recording, trial);
+      summary = run_spread(recording, trial, coordinate);
     if (!summary) summary = run_whole(recording, trial);
   } catch (const Error& error) {
     if (!schedule::is_workers_own(error)) throw;
@@ -141,29 +120,24 @@ std::optional<Summary> Workers::run_in_segments(ClusterRecording& recording, con
   return report ? std::optional(summarize(*report)) : std::nullopt;
 }
 
-std::optional<Summary> Workers::run_spread(ClusterRecording& recording, Trial proof) {
-  schedule::Crew crew(real_.host(), settings_,
-                      {.most_at_once = options_.most_pieces,
-                       .is_able = std::not_fn(gives_older_verdicts),
-                       .avoided_machines = choice_.avoided_machines});
+std::optional<Summary> Workers::run_spread(ClusterRecording& recording, Trial trial,
+                                           const Coordinate& coordinate) {
   size_t slots = 0;
   for (const WorkerLoad& worker : listed_) slots += worker.slots();
   if (std::min(slots, options_.most_pieces) < 2) return std::nullopt;
-  if (proof.prove) real_.run(crew.gather());
-  const os::Duration opening = time_to_open(recording, proof.steps) +
-                               kTimeToLinkByte * (proof.patched ? proof.patched->size() : 0);
-  const auto play = [&](const std::vector<Elsewhere::Share>& shares) {
-    return play_shares(crew, recording, proof, shares, opening);
-  };
-  const os::Duration time_for_a_share = std::max(kTimeForAShare, kPlayForEachOpening * opening);
-  proof.elsewhere = {crew.slots(),
-                     std::max<uint64_t>(time_for_a_share / recording.time_to_play(1), 1), play};
-  const auto workers = interval_workers(settings_, recording, proof, protocol::Query::PERSON);
-  workers->query.set_is_cold(options_.is_cold);
-  workers->most_plays = options_.most_pieces;
-  workers->on_dealt = std::bind_front(&PlayAccount::note_intervals, &*account_);
-  proof.workers = workers;
-  return summarize(run_trial(recording, proof));
+  use_workers(trial, settings_, recording,
+              {.most_plays = options_.most_pieces,
+               .is_cold = options_.is_cold,
+               .avoided_machines = choice_.avoided_machines,
+               .account = &*account_});
+  schedule::Dealt own{{{.sent = real_.loop().now()}}};
+  Summary summary = coordinate ? coordinate(trial) : summarize(run_trial(recording, trial));
+  if (trial.prove) {
+    own.plays[0].worker.set_address(os::Address(schedule::OwnCores::kAddress));
+    own.plays[0].ended = real_.loop().now();
+    account_->note_whole(own, trial.steps, {});
+  }
+  return summary;
 }
 
 Summary Workers::run_whole(ClusterRecording& recording, const Trial& trial) {
@@ -178,34 +152,6 @@ Summary Workers::run_whole(ClusterRecording& recording, const Trial& trial) {
   const schedule::Dealt dealt =
       real_.run(scheduler_.deal(query, schedule::in_one_piece(query), choice_));
   return summary_in(note_whole(dealt, trial.steps));
-}
-
-std::vector<Bytes> Workers::play_shares(schedule::Crew& crew, const ClusterRecording& recording,
-                                        const Trial& proof,
-                                        const std::vector<Elsewhere::Share>& shares,
-                                        os::Duration opening) {
-  std::vector<Bytes> answers(shares.size());
-  schedule::Crew::Errands errands;
-  for (const Elsewhere::Share& share : shares)
-    errands.work.push_back(opening + recording.time_to_play(share.steps));
-  errands.query = [&, request = request_for(recording, proof)](size_t place) mutable {
-    request.set_share(shares[place].request);
-    protocol::Query query = query_for(request, proof, settings_.credentials.token);
-    query.set_is_cold(options_.is_cold);
-    return query;
-  };
-  errands.take = [&](size_t place, const schedule::Dealt& dealt) {
-    answers[place] = note_whole(dealt, proof.steps).share();
-  };
-  const std::map<size_t, Error> failed = real_.run(crew.run(std::move(errands)));
-  for (const auto& [place, error] : failed) {
-    if (!schedule::is_workers_own(error)) throw Error(error);
-  }
-  if (!failed.empty() && proof.announce) {
-    proof.announce(fmt::format("Some plays are played here, since {}.",
-                               printable(failed.begin()->second.what())));
-  }
-  return answers;
 }
 
 TrialResult Workers::note_whole(const schedule::Dealt& dealt, StepRange steps) {

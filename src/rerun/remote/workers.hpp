@@ -1,16 +1,10 @@
 #pragma once
 
 #include "os/scope.hpp"
-#include "rerun/remote/play_account.hpp"
+#include "rerun/remote/patch_workers.hpp"
 #include "rerun/remote/summary.hpp"
-#include "rerun/remote/trial_request.hpp"
-#include "schedule/crew.hpp"
 
 namespace tickrec::rerun {
-
-// Throws kUnavailable if the trial's build is too large for a worker.
-protocol::Query query_for(const TrialRequest& request, const Trial& trial,
-                          const std::string& token);
 
 // Has the cluster's workers run one trial for a person who waits. Calls block.
 class Workers {
@@ -21,6 +15,9 @@ class Workers {
     std::vector<os::Address> contacting;  // Recorders that the look-up calls anyway.
   };
 
+  // Runs a trial here, and gives its summary.
+  using Coordinate = std::function<Summary(const Trial&)>;
+
   // It finds and probes workers whenever `real` runs, so make it before looking the mark up. Both
   // arguments must outlive it.
   Workers(os::RealHost& real, const protocol::Settings& settings, Options options);
@@ -28,20 +25,18 @@ class Workers {
   // As run_trial(), with "pieces" added to the JSON. A trial with no patch and no check is
   // dealt out in segments. A proof, or a patch with many steps to play, has its window played here
   // and the rest spread, unless the workers have only one slot. Nothing if no worker could run it:
-  // trouble() then says why.
-  std::optional<Summary> run(ClusterRecording& recording, const Trial& trial);
+  // trouble() then says why. `coordinate` is for a spread trial, and may be null.
+  std::optional<Summary> run(ClusterRecording& recording, const Trial& trial,
+                             const Coordinate& coordinate = nullptr);
   const std::string& trouble() const { return trouble_; }
 
  private:
   os::Task<> find_and_probe();
   void leave_out_busy_machines(const ClusterRecording& recording);
   std::optional<Summary> run_in_segments(ClusterRecording& recording, const Trial& trial);
-  std::optional<Summary> run_spread(ClusterRecording& recording, Trial proof);
+  std::optional<Summary> run_spread(ClusterRecording& recording, Trial trial,
+                                    const Coordinate& coordinate);
   Summary run_whole(ClusterRecording& recording, const Trial& trial);
-  // As Elsewhere::play. Each first takes `opening`.
-  std::vector<Bytes> play_shares(schedule::Crew& crew, const ClusterRecording& recording,
-                                 const Trial& proof, const std::vector<Elsewhere::Share>& shares,
-                                 os::Duration opening);
   // The result of a whole answer.
   TrialResult note_whole(const schedule::Dealt& dealt, StepRange steps);
 

@@ -6,8 +6,6 @@
 namespace tickrec::rerun {
 namespace {
 
-constexpr uint64_t kSecondsOfLongSteps = 120;
-
 Trial without_question(const Trial& trial) {
   return {.steps = trial.steps,
           .jobs = trial.jobs,
@@ -18,10 +16,6 @@ Trial without_question(const Trial& trial) {
 }
 
 }  // namespace
-
-bool is_long(const format::SessionInfo& session, StepRange steps) {
-  return steps.last - steps.first >= kSecondsOfLongSteps * session.steps_per_second();
-}
 
 std::shared_ptr<Induction> Induction::of(const Occasion& occasion, const PatchedStart& start) {
   // An engine's hash covers only what it saves. An older patch keeps its streams outside its world.

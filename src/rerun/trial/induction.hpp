@@ -7,9 +7,6 @@
 
 namespace tickrec::rerun {
 
-// Whether they reach far beyond any usual window.
-bool is_long(const format::SessionInfo& session, StepRange steps);
-
 class Induction {
  public:
   // Null unless `start` has the recorded world as it is, and no state beside it. The occasion's

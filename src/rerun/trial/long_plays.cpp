@@ -131,9 +131,8 @@ bool Plays::learn_own_stays(Recording& recording) {
   if (!read_log(recording, {Step(0), terms_.steps.last},
                 [&](const StepRecord& record) { finder.note(record); }))
     return false;
-  can_play_elsewhere_ = false;
   own_stays_ = finder.found();
-  return !own_stays_.join_kinds.empty() || !own_stays_.leave_kinds.empty();
+  return knows_own_stays();
 }
 
 void Plays::learn_laps(Contenders& lane) {

@@ -5,6 +5,7 @@
 #include "base/container.hpp"
 #include "base/limits.hpp"
 #include "game/server/config.hpp"
+#include "rerun/replay/opening.hpp"
 #include "rerun/trial/later_readings.hpp"
 #include "rerun/trial/sent_world.hpp"
 #include "rerun/trial/server_inputs.hpp"
@@ -67,10 +68,17 @@ Plays::Plays(Recording& recording, const Trial& trial, const PatchedStart& start
       usual_from_step_0_(trial.player.usual_readings),
       builds_{contender_at(terms.start, start.original, session_, trial.player, trial),
               contender_at(terms.start, start.patched, session_, patch_player, trial)},
-      can_play_elsewhere_(trial.elsewhere.slots > 0) {
-  if (can_play_elsewhere_ && is_worth_sending(start, terms.start, session_))
-    world_to_send_ = pack_world(recording, trial, builds_.patched.start, patch_player);
-  if (start.method == Method::kFromStep0 && world_to_send_.empty()) can_play_elsewhere_ = false;
+      time_to_open_(trial.share_workers ? rerun::time_to_open(recording, terms.steps)
+                                        : os::Duration()),
+      time_for_a_step_(recording.time_to_play(1)) {
+  if (trial.share_workers) {
+    const PatchedWorld world =
+        world_for_workers(recording, trial, start, builds_.patched.start, patch_player);
+    has_world_for_workers_ = world.has_stone() || start.method != Method::kFromStep0;
+    PlayRequest request;
+    if (world.has_stone() || !has_world_for_workers_) *request.mutable_world() = world;
+    world_to_send_ = request.SerializeAsString();
+  }
   const uint64_t second = session_.steps_per_second();
   const Step first = terms.start;
   const Step last = std::min(terms.steps.last, terms.failure + kSecondsAfterFailure * second);

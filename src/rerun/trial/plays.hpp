@@ -42,6 +42,11 @@ struct PlayTask {
   bool is_long() const {
     return kind == Kind::kLong || kind == Kind::kRepeatedTrigger || kind == Kind::kFromStep0;
   }
+  // If not, the patch opens a room of its own for it, or does not play.
+  bool needs_patched_world() const {
+    return !is_originals && kind != Kind::kNewRoom && kind != Kind::kFromStep0 &&
+           kind != Kind::kOtherSeed;
+  }
   auto operator<=>(const PlayTask&) const = default;
 };
 
@@ -73,6 +78,9 @@ class Plays {
   // Whether the session's log, which may be long, has what could be the game's own joins or leaves.
   // Long plays then take account of them. None may be running.
   bool learn_own_stays(Recording& recording);
+  bool knows_own_stays() const {
+    return !own_stays_.join_kinds.empty() || !own_stays_.leave_kinds.empty();
+  }
 
   const Trial& trial() const { return trial_; }
   const PlayTerms& terms() const { return terms_; }
@@ -80,8 +88,13 @@ class Plays {
   size_t most_at_once() const;
   // About how many it plays, if it finishes.
   uint64_t steps_of(const PlayTask& task) const;
-  // Whether there are workers, and they would come by the same worlds and plays.
-  bool can_play_elsewhere() const { return can_play_elsewhere_; }
+  // These two are estimates, in processor time.
+  os::Duration time_to_open() const { return time_to_open_; }
+  os::Duration time_for_a_step() const { return time_for_a_step_; }
+  // Whether a worker would come by the same world and play.
+  bool can_play_elsewhere(const PlayTask& task) const {
+    return has_world_for_workers_ || !task.needs_patched_world();
+  }
   // Fields of a PlayRequest that give them the patch's world. Empty if they make it themselves.
   const Bytes& world_to_send() const { return world_to_send_; }
   // Progress is told as that part of the steps.
@@ -165,7 +178,8 @@ class Plays {
   std::shared_ptr<const Bytes> usual_from_step_0_;
   Step past_the_bug_;
   Contenders builds_;
-  bool can_play_elsewhere_;
+  const os::Duration time_to_open_, time_for_a_step_;
+  bool has_world_for_workers_ = true;
   Bytes world_to_send_;
   Script window_, new_room_;
   Play whole_session_;

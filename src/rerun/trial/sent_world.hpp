@@ -7,15 +7,14 @@
 
 namespace tickrec::rerun {
 
-// Of the world that `start` has made by `step`. Never if that is not all of its state.
-bool is_worth_sending(const PatchedStart& start, Step step, const format::SessionInfo& session);
-
-// A PlayRequest with nothing but that world. Empty if its build does not open a room again.
-Bytes pack_world(Recording& recording, const Trial& trial, const Snapshot& patched,
-                 const PlayerOptions& patch_player);
+// `patched` is what `start` has become by the plays' first step. There is no stone if a worker can
+// soon make that world itself, if it is not all of the patch's state, or if its build does not open
+// a room again.
+PatchedWorld world_for_workers(Recording& recording, const Trial& trial, const PatchedStart& start,
+                               const Snapshot& patched, const PlayerOptions& patch_player);
 
 // Both builds at the occasion's step. The original's log begins with `first_logged`. Nothing unless
-// the world comes out with its hash.
+// the world comes out with its hash. With no stone, the patch can only open rooms.
 std::optional<PatchedStart> start_in_sent_world(const Occasion& occasion, const PatchedWorld& sent,
                                                 Step first_logged);
 

@@ -11,22 +11,10 @@
 namespace tickrec::rerun {
 
 struct PlacedFiles;
+struct ShareWorkers;
 
 // Told of each step that is reached. It may throw, to end the re-run.
 using Progress = std::function<void(Step reached, StepRange steps)>;
-
-// Workers that can play a proof's other plays.
-struct Elsewhere {
-  struct Share {
-    Bytes request;  // For play_share().
-    uint64_t steps = 0;
-  };
-
-  size_t slots = 0;  // How many shares they can play at once. Zero if there are none.
-  uint64_t steps_in_a_share = UINT64_MAX;  // About the most, so that others get their turns.
-  // Their answers, in order. One that could not be had is empty, and the proof plays that itself.
-  std::function<std::vector<Bytes>(const std::vector<Share>&)> play;
-};
 
 // The recorded build at a trial's first step.
 struct RecordedStart {
@@ -68,8 +56,9 @@ struct Trial {
   std::vector<Step> joints;  // As in ReplayOptions.
   // Kept by a caller that tries many patches on the same steps, with the same check. Or null.
   std::shared_ptr<const RecordedStart> recorded_start;
-  Elsewhere elsewhere;
-  std::shared_ptr<const IntervalWorkers> workers;  // Or null.
+  // For a patch's intervals, and for a proof's other plays. Either may be null.
+  std::shared_ptr<const IntervalWorkers> workers;
+  std::shared_ptr<const ShareWorkers> share_workers;
   std::filesystem::path cache;  // A folder for the worlds that patches make on their way, or empty.
   std::optional<StageTimes> stage_times;  // If the report is to count time from before the trial.
 };

@@ -10,6 +10,7 @@ import pytest
 from access import connect, issue
 from duel import DAMAGE_CHECK, build, record_in
 from harness import CHECK_FAILED, COULD_NOT_RUN, DIFFERS, run, wait_until
+from test_spread_verdicts import on_one_core
 from wire import ANSWERED, DENIED, message, varint
 from workshop import INPUT, Workshop, edited, mark_in, world
 
@@ -76,13 +77,18 @@ def test_a_spread_proof_is_the_same_though_a_worker_dies(make_cluster, tmp_path,
     original, patch = shop.build_all(game, edited(game, "-5", cure, "int hits", field + "int hits"))
     mark = mark_in(cluster, original, 900, [(800, INPUT, 1, "hit")])
     command = "prove", mark, "--build", patch, *shop.check("expect(w.damage >= 0)")
-    with ThreadPoolExecutor(1) as pool:
-        asked = pool.submit(cluster.json, *command, "--workers", code=None)
+    alone = cluster.json(*command, code=None)
+
+    def spread():
+        asked = on_one_core(cluster, *command, code=None)
         wait_until(lambda: asked.done() or any(map(has_a_play, cluster.workers)), "one plays")
-        max(cluster.workers, key=has_a_play).kill()
+        victim = max(cluster.workers, key=has_a_play)
+        victim.kill()
         there = asked.result()
-    assert there["verdict"] == verdict and len(there["pieces"]) > 1
-    assert findings(there) == findings(cluster.json(*command, code=None))
+        assert there["verdict"] == verdict and findings(there) == findings(alone)
+        victim.start()
+        return sum(piece["worker"] != "here" for piece in there["pieces"]) > 1
+    wait_until(spread, "workers have been quicker than the command's one core")
 
 
 def test_it_needs_no_gateway_and_does_without_workers(make_cluster):
