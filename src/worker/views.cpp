@@ -11,6 +11,7 @@
 #include "rerun/remote/patch_workers.hpp"
 #include "rerun/trial/batch.hpp"
 #include "worker/frames.hpp"
+#include "worker/newsletter.hpp"
 
 namespace tickrec::worker {
 namespace {
@@ -189,6 +190,8 @@ std::string Views::answer(const Query& query, const Bench& bench) {
   }
   if (play == report_view && trial.patched)
     rerun::use_workers(trial, bench.settings, recording(), {.urgency = query.urgency()});
+  std::optional<Newsletter> newsletter;
+  if (play == report_view) newsletter.emplace(trial, bench.tell);
   if (play != nullptr) return with_members(play(query, recording(), std::move(trial)), common);
 
   // Marks of one session share a play only if the patch takes over at the same step.

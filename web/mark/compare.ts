@@ -19,6 +19,7 @@ import { address, navigate, type Params } from "../common/router";
 import type { Mark, Report } from "../common/types";
 import { OUTLIVED } from "./heading";
 import { buildAsPatch, filesAsPatch, folderAsPatch } from "./patch";
+import { withProgress } from "./progress";
 import type { Scene } from "./scene";
 import { addressOf, goTo } from "./stretches";
 
@@ -32,7 +33,9 @@ const keyOf = ({ id, window }: Mark, comparison: Params) =>
 export async function reportOn(mark: Mark, comparison: Params, signal: AbortSignal) {
   const key = keyOf(mark, comparison);
   if (last?.key === key) return last.report;
-  const report = await get<Report>(`marks/${mark.id}/rerun/report`, comparison, signal);
+  const report = await withProgress(`Mark ${shortId(mark.id)}, with a patch`, (more) =>
+    get<Report>(`marks/${mark.id}/rerun/report`, { ...comparison, ...more }, signal),
+  );
   last = { key, report };
   return report;
 }
@@ -88,7 +91,9 @@ export function patchChooser({ mark }: Scene): HTMLElement {
     showState();
     try {
       const patch = await asPatch(files);
-      const report = await send<Report>("POST", `marks/${id}/rerun/report`, {}, patch);
+      const report = await withProgress(`Mark ${shortId(id)}, with ${name}`, (more) =>
+        send<Report>("POST", `marks/${id}/rerun/report`, more, patch),
+      );
       last = { key: keyOf(asked, { build: report.build }), report };
       // A move to another stretch ends the visit, but not the wait for this.
       if (location.pathname === address(`/marks/${id}`))
@@ -128,7 +133,9 @@ function earlierSteps({ mark, build, afresh, signal }: Scene): HTMLElement {
     fill(place, h("p", "hint", "Playing the session from step 0…"));
     const path = `marks/${mark.value.id}/rerun/report`;
     try {
-      const { text } = await get<Report>(path, { build, afresh, from: 0, quick: 1 }, signal);
+      const { text } = await withProgress(`Mark ${shortId(mark.value.id)}, from step 0`, (more) =>
+        get<Report>(path, { build, afresh, from: 0, quick: 1, ...more }, signal),
+      );
       fill(place, h("h3", "", "From step 0"), h("pre", "", text));
     } catch (error) {
       fill(place, problem(error), asking);

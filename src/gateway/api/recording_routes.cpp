@@ -203,8 +203,32 @@ struct Reruns {
   schedule::Scheduler scheduler;
   Recent<const Bytes> builds{kMostBuilds};   // By their ids, for a worker that lacks one.
   Recent<os::Address> players{kMostViewed};  // Who last played each mark with each build.
+  std::map<std::string, std::weak_ptr<const Bytes>>
+      news;  // Of those that are awaited, by key_of().
 };
 using Answered = schedule::Scheduler::Answer;
+
+// A ticket is its token's own.
+std::string key_of(const Request& request, std::string_view ticket) {
+  return fmt::format("{} {}", request.caller.token_id, ticket);
+}
+
+// For as long as the result lives, the request's ticket gives what it holds.
+std::shared_ptr<Bytes> post_news(Reruns& reruns, const Request& request) {
+  auto news = std::make_shared<Bytes>("{}");
+  std::erase_if(reruns.news, [](const auto& entry) { return entry.second.expired(); });
+  if (const std::string ticket = request.text("ticket"); !ticket.empty())
+    reruns.news[key_of(request, ticket)] = news;
+  return news;
+}
+
+// It may overtake the request that it asks about, so an unknown ticket is no error.
+Answer get_progress(std::shared_ptr<Reruns> reruns, Request request) {
+  const auto found = reruns->news.find(key_of(request, request.wildcards[0]));
+  const auto news = found != reruns->news.end() ? found->second.lock() : nullptr;
+  http::Response response{200, "application/json", news ? *news : "{}"};
+  co_return response;
+}
 
 schedule::WorkerChoice choice_for(const Backend& backend, BytesView mark,
                                   const os::Address& player) {
@@ -259,6 +283,7 @@ Answer ask_worker(Backend backend, std::shared_ptr<Reruns> reruns, std::string v
                        summary.release().SerializeAsString());
   query.set_view(view);
   query.mutable_params()->insert(request.query.begin(), request.query.end());
+  query.mutable_params()->erase("ticket");  // Equal requests still share one play.
   query.set_body(std::move(request.body));
 
   const gateway::Workers& workers = backend.gateway.workers();
@@ -272,8 +297,10 @@ Answer ask_worker(Backend backend, std::shared_ptr<Reruns> reruns, std::string v
     player = reruns->players.find_or_keep(mark + build, player);
   const schedule::WorkerChoice choice = choice_for(backend, mark, *player);
   const std::shared_ptr<const Bytes> sent_earlier = reruns->builds.find(build);
+  const auto on_news = [news = post_news(*reruns, request)](const Bytes& told) { *news = told; };
   const auto ask = [&] {
-    return os::attempt(while_wanted(backend, request, reruns->scheduler.ask(query, choice)));
+    return os::attempt(
+        while_wanted(backend, request, reruns->scheduler.ask(query, choice, on_news)));
   };
   auto answer = co_await ask();
   if (answer && !query.body().empty()) {
@@ -326,11 +353,12 @@ void add_recording_routes(http::Site& site, const Backend& backend) {
     site.add(
         {"POST", path, protocol::kPeople, rerun, parameters, limits::kMessageBytes - limits::kMiB});
   };
-  add_view("report", {"check", "quick"});
+  add_view("report", {"check", "quick", "ticket"});
   add_view("inspect", {"step", "path", "limit"});
   add_view("history", {"path"});
   add_view("blame", {"step", "path"});
   add_view("frames", {"step", "count", "every"});
+  site.add({"GET", "/api/v1/progress/*", kReaders, std::bind_front(get_progress, reruns)});
   for (const char* method : {"GET", "POST"})
     site.add({method, "/api/v1/marks/*/rerun/*", kReaders, refuse_view});
 }

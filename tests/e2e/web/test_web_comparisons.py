@@ -131,3 +131,25 @@ def test_changed_files_are_compared(cluster, browser, tmp_path, way):
     browser.expect(".difference", "First difference: step 60")
     browser.expect(".difference", f"Changed file: {file}")
     browser.expect(".difference table", "damage10250")
+
+
+def test_the_windows_result_and_the_progress_show_while_a_patch_is_confirmed(
+        cluster, browser, builds, tmp_path):
+    # It changes nothing, but takes minutes over the steps before the window.
+    slow = Workshop(tmp_path).build(edited(
+        GAME, "/* more */", "for (volatile int i = 0; n < 5000 && i < 30'000'000; i = i + 1) {}"))
+    open_mark(cluster, browser, mark_in(cluster, builds[0], 6000))
+    shows_step(browser, 6000)
+    browser.driver.execute_script("""
+        const [real, upload] = [fetch, window.upload = new AbortController()];
+        window.fetch = (url, init) =>
+            real(url, init?.method === "POST" ? {...init, signal: upload.signal} : init);""")
+    browser.find("input[type=file]").send_keys(str(slow))
+    browser.expect(".wait .note", "No difference in state or messages, in steps 5700 to 6000.")
+    browser.expect(".wait .hint", "No verdict yet. Playing steps 0 to 5700.")
+    played = float(browser.attributes(".wait progress", "value")[0])
+    wait_until(lambda: float(browser.attributes(".wait progress", "value")[0]) > played,
+               "the bar moves")
+    assert not browser.all(".difference")
+    browser.driver.execute_script("upload.abort()")
+    wait_until(lambda: not browser.all(".wait"), "the card goes with its request")
