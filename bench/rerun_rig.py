@@ -27,6 +27,7 @@ class Timed:
     seconds: float
     cpu_seconds: float
     answer: Any
+    log: Path
 
 
 def game_flag(game: str) -> str:
@@ -39,9 +40,9 @@ def unrecorded_seconds(cluster: Cluster, last: int, *flags: str) -> list[float]:
     return [(step.get("cpu_us", 0) + step.get("work_us", 0)) / 1e6 for step in steps]
 
 
-def write_patch(path: Path, game: str, step: int, differs: bool) -> Path:
+def write_patch(path: Path, game: str, step: int, differs: bool, kind: str = "planted") -> Path:
     """A new build of `game`. If it `differs`, it flips a bit in that step."""
-    library = bytearray((GAMES / game / f"{game}_planted.so").read_bytes())
+    library = bytearray((GAMES / game / f"{game}_{kind}.so").read_bytes())
     struct.pack_into("<QQ", library, library.index(b"tickrec: planted patch") + 24, differs, step)
     path.write_bytes(library)
     return path
@@ -97,4 +98,4 @@ def time_answer(cluster: Cluster, cores: Sequence[int], words: Sequence[object],
         for key in path.split("."):
             found = (found or {}).get(key)
         assert found == value, f"{words} gave {output[:2000]}"
-    return Timed(seconds, used.ru_utime + used.ru_stime, answer)
+    return Timed(seconds, used.ru_utime + used.ru_stime, answer, command.log)

@@ -1,10 +1,11 @@
 # Only the builds that load their map use files, so that the others show what a game without costs.
-set(builds synthetic synthetic_planted synthetic_loading synthetic_loading_planted)
+set(builds synthetic synthetic_planted synthetic_new_field synthetic_loading synthetic_loading_planted)
 foreach(name IN LISTS builds)
   tickrec_add_game(${name} SOURCES game.cpp)
   target_include_directories(${name} PRIVATE ..)
 endforeach()
 target_compile_definitions(synthetic_planted PRIVATE PLANTED_PATCH)
+target_compile_definitions(synthetic_new_field PRIVATE PLANTED_PATCH NEW_FIELD)
 target_compile_definitions(synthetic_loading PRIVATE LOADS_MAP)
 target_compile_definitions(synthetic_loading_planted PRIVATE LOADS_MAP PLANTED_PATCH)
 

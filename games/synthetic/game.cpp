@@ -139,6 +139,9 @@ struct World {
   uint64_t actions = 0;
   uint64_t worked = 0;
   uint64_t cursor = 0;
+#ifdef NEW_FIELD  // For a patch that cannot take the recorded world over.
+  uint64_t added = 0;
+#endif
   std::vector<Record> records;
 };
 TICKREC_DESCRIBE_ENUM(Pattern, kClustered, kScattered, kSweep, kDrifting);
