@@ -28,6 +28,7 @@ constexpr auto kTimeForDrops = 1s;
 // As many as a worker keeps. Each may be 63 MiB.
 constexpr size_t kMostBuilds = 4;
 constexpr size_t kMostViewed = 1000;
+constexpr size_t kTicketBytes = 64;
 // What is left of a view's work for a worker that has the mark's objects, or has played it.
 constexpr double kWorkOnceFetched = 0.9;
 constexpr double kWorkOncePlayed = 0.05;
@@ -210,6 +211,7 @@ using Answered = schedule::Scheduler::Answer;
 
 // A ticket is its token's own.
 std::string key_of(const Request& request, std::string_view ticket) {
+  limits::check_bytes("the ticket", ticket.size(), kTicketBytes);
   return fmt::format("{} {}", request.caller.token_id, ticket);
 }
 

@@ -83,11 +83,12 @@ def test_a_spread_proof_is_the_same_though_a_worker_dies(make_cluster, tmp_path,
         asked = on_one_core(cluster, *command, code=None)
         wait_until(lambda: asked.done() or any(map(has_a_play, cluster.workers)), "one plays")
         victim = max(cluster.workers, key=has_a_play)
+        had_a_play = has_a_play(victim)
         victim.kill()
         there = asked.result()
         assert there["verdict"] == verdict and findings(there) == findings(alone)
         victim.start()
-        return sum(piece["worker"] != "here" for piece in there["pieces"]) > 1
+        return had_a_play and sum(piece["worker"] != "here" for piece in there["pieces"]) > 1
     wait_until(spread, "workers have been quicker than the command's one core")
 
 
