@@ -14,7 +14,7 @@ Assets helped only a server that is linked again with them, and then gave "Diffe
 A user's path is fitted to the room's by its end, since Godot opens every file by its whole path on the room's machine. One pass over the log finds the fit, and the first step that any answer would change.
 
 **A wrong guess.** The first version went by paths alone. A model tester had a room read the file through a link, and got `identical`. Each open already logs a status, so paths with one
-device, inode, size and time now count as one file, and a link's reading names its target. A hard link whose other name the room never used still cannot be seen, so the report counts a folder's unused files.
+device, inode, size and time now count as one file, and a link's reading names its target. A hard link whose other name the room never used still cannot be seen, so a folder with unused files then gives no pass.
 
 ## The verdict
 

@@ -1,5 +1,5 @@
 # A changed file that the room read by another name was not tried
-Kind: wrong answers. State: fixed, but for a hard link whose other name the room never used.
+Kind: wrong answers. State: fixed.
 
 **Found by** a model tester, before any release had `--file`.
 
@@ -8,5 +8,6 @@ Kind: wrong answers. State: fixed, but for a hard link whose other name the room
 **Cause.** Files were fitted by their paths alone.
 
 **Fix.** A link's target, and any path with the same device, inode, size and time, count as the same file. A report also says how many of a folder's files the room never used.
+No recording shows a hard link's other name. So a folder with unused files gives no pass and no proof, if the room used a hard link that is none of the given files. The advice names the link.
 
-**Test.** `test_and_by_whatever_name` in `tests/e2e/servers/test_changed_files.py`. `test_or_by_a_hard_link_alone` is expected to fail.
+**Test.** `test_and_by_whatever_name` in `tests/e2e/servers/test_changed_files.py`. `test_or_by_a_hard_link_alone` was an expected failure until that last part.

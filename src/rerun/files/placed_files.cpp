@@ -96,6 +96,7 @@ class Placer {
     if (!unused_.empty()) {
       placed_.notes.push_back(fmt::format("The room never used {} of the given files, such as {}.",
                                           unused_.size(), printable(unused_.front())));
+      placed_.hard_link = ungiven_hard_link();
     }
     placed_.served = std::make_shared<const FilesToServe>(std::move(packed_));
     return std::move(placed_);
@@ -104,6 +105,14 @@ class Placer {
  private:
   void note(fmt::format_string<std::string> sentence, const std::string& path) {
     placed_.notes.push_back(fmt::format(sentence, printable(path)));
+  }
+
+  std::optional<std::string> ungiven_hard_link() const {
+    for (const std::string& link : room_.hard_links()) {
+      if (std::ranges::none_of(paths_, [&](auto& path) { return room_.are_one_file(link, path); }))
+        return link;
+    }
+    return std::nullopt;
   }
 
   void serve(const game::ServedFile& file) {

@@ -23,6 +23,9 @@ struct PlacedFiles {
   std::vector<std::string> changed;
   // No play passes unless the patch uses these: the user named them, or the room read other bytes.
   std::vector<std::string> due;
+  // A file of the room's that may be one of a folder's unused files, by another name. No play
+  // passes then either, since it would have the old bytes.
+  std::optional<std::string> hard_link;
   std::vector<std::string> notes;  // Whole sentences, safe for a terminal.
   // The numbers that the edits of texts took out, and those that they put in.
   std::set<double> old_numbers, new_numbers;

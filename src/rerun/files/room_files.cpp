@@ -88,11 +88,10 @@ void RoomFiles::note_reading(Step step, const Reading& reading) {
     return;
   }
   if (kind == kBytes && examples_.size() < kMostExamples) examples_.insert(path);
-  if (kind == kStatus) {
-    if (const ingame::FileStatus status = status_in(reading);
-        S_ISREG(status.mode) && status.inode != 0)
-      by_identity_[{status.device, status.inode, status.size, status.modified_unix_ns}].insert(
-          path);
+  if (const auto status = kind == kStatus ? status_in(reading) : ingame::FileStatus();
+      S_ISREG(status.mode) && status.inode != 0) {
+    by_identity_[{status.device, status.inode, status.size, status.modified_unix_ns}].insert(path);
+    if (status.links > 1) hard_links_.insert(path);
   }
   const auto note_as = [&](const std::string& name) {
     const auto [entry, is_new] = namesakes_.try_emplace(name);

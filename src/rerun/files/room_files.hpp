@@ -54,6 +54,8 @@ class RoomFiles {
   const std::set<std::string>& folders() const { return folders_; }
   // A few that it read, for a message.
   const std::set<std::string>& examples() const { return examples_; }
+  // Files that have a name besides this one, which the room may never have used.
+  const std::set<std::string>& hard_links() const { return hard_links_; }
   const std::string& working_folder() const { return working_folder_; }
   bool has_changed_folder() const { return has_changed_folder_; }
   bool was_written(const std::string& path) const;
@@ -76,7 +78,7 @@ class RoomFiles {
   bool has_changed_folder_ = false;
   std::map<std::string, File> namesakes_;
   std::map<std::string, Folder> listed_;
-  std::set<std::string> folders_, examples_;
+  std::set<std::string> folders_, examples_, hard_links_;
   std::set<std::string, std::less<>> written_names_;
   std::set<std::string> renames_;  // Of namesakes: both paths, as a reading joins them.
 };

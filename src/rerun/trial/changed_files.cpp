@@ -63,6 +63,20 @@ void doubt_unused_files(const PlacedFiles& placed, Report& report) {
   }
 }
 
+void doubt_hard_link(const std::string& link, Report& report) {
+  const Doubt doubt{
+      Doubt::Kind::kChangedFiles,
+      fmt::format("the room used {}, which is a hard link. Its other name may be that of a given "
+                  "file that the room never used, which was then not tried.",
+                  printable(link)),
+      fmt::format("Give each changed file by itself. If one is that link's, use --file {}=NEW.",
+                  printable(link))};
+  if (report.verdict() == Verdict::kIdentical || report.verdict() == Verdict::kEquivalent)
+    report.doubt = doubt;
+  if (report.proof && report.proof->verdict == Verdict::kProved)
+    report.proof = {Verdict::kInconclusive, doubt.reason, doubt.advice};
+}
+
 }  // namespace
 
 Trial with_files_placed(Recording& recording, Trial trial) {
@@ -116,6 +130,7 @@ void account_for_files(const Trial& trial, Report& report) {
     say_what_was_not_compared(report);
   }
   if (report.patched) doubt_unused_files(placed, report);
+  if (report.patched && placed.hard_link) doubt_hard_link(*placed.hard_link, report);
 }
 
 }  // namespace tickrec::rerun

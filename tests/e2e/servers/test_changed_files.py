@@ -149,7 +149,6 @@ def test_and_by_whatever_name(servers, first, later):
         assert "could be any of the room's" in room.refusal("--file", "data")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_or_by_a_hard_link_alone(servers):
     (servers.folder / "data").mkdir()
     (servers.folder / "data/damage.cfg").touch()
@@ -157,7 +156,18 @@ def test_or_by_a_hard_link_alone(servers):
     room = Room(servers, 'streamed("data/other.cfg")', 'streamed("link.cfg")',
                 {"data/other.cfg": "0"})
     room.write({"data/damage.cfg": "25"})
-    assert room.report("--file", "data", code=None)["verdict"] != "identical"
+    report = room.report("--file", "data", code=None)
+    assert (report["verdict"], report["doubt"]) == ("inconclusive", "changed_files")
+    given = report["advice"].split()[-1].replace("NEW.", "data/damage.cfg")
+    assert changes(room.report("--file", given)) == (10, {"later": "25"})
+
+
+def test_a_hard_link_that_is_among_the_given_files_leaves_no_doubt(servers):
+    (servers.folder / "data").mkdir()
+    (servers.folder / "data/damage.cfg").touch()
+    (servers.folder / "backup.cfg").hardlink_to(servers.folder / "data/damage.cfg")
+    room = Room(servers, DAMAGE, files={"data/README": "unused"})
+    assert room.report("--file", "data", code=0)["verdict"] == "identical"
 
 
 @pytest.mark.parametrize("start, first_step", [(0, 0), (5, 5), (25, 9)])
