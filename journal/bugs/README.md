@@ -277,7 +277,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [An unchanged server "Differed" from its mark of 0.3.0, by its locks](older-locks-differ.md)
 - [A pointer to a deleted object made a harmless patch differ](stale-pointer-differs.md)
 - [An untyped pointer to freed memory made a harmless patch differ](untyped-stale-pointer-differs.md)
-- [A changed file that the room read by another name was not tried](changed-file-by-another-name.md): **open for a hard link**
+- [A changed file that the room read by another name was not tried](changed-file-by-another-name.md)
 - [The page replaced an unseen edit, and lost or hid other things](page-loses-edits-and-answers.md)
 - [A patch's counter outside the world started again in each interval](outside-counter-identical.md)
 - [`status` had no warning while marks were in one zone only](one-zone-is-not-short.md)
@@ -815,7 +815,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Rooms that came back from a partition had every recorder surveyed](returning-rooms-survey.md)
 - [A server that calls `tickrec_parallel_for` does not link](server-lacks-parallel-for.md)
 - [A real change is `inconclusive` if the patch also reshapes a struct that the game casts](cast-struct-doubts-a-change.md): **open**
-- [A true fix is `inconclusive` if its check fails once a lobby's player has come back](early-joiner-rejoins-closed-lobby.md): **open**
+- [A true fix is `inconclusive` if its check fails once a lobby's player has come back](early-joiner-rejoins-closed-lobby.md): **open if the game notes a refused join**
 - [A server's C++ library did not link if two of its files used one template](library-with-shared-template.md)
 - [An early copy of a keeper's disk was not fenced](early-copy-of-a-keeper.md)
 - [A recipe that never worked keeps its session listed](untried-recipe-stays-listed.md)

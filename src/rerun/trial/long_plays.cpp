@@ -57,6 +57,21 @@ void leave_out_early_inputs(Play& play, size_t records) {
   }
 }
 
+// Each of those players keeps only its first so many actions of that kind.
+Play with_fewer(Play play, uint16_t kind, const std::set<uint32_t>& clients, size_t most) {
+  std::map<uint32_t, size_t> counts;
+  for (StepRecord& record : play.records | std::views::drop(1)) {
+    Bytes kept;
+    for (const Action& action : unpack_actions(record.actions)) {
+      if (action.kind != kind || !clients.contains(action.client) ||
+          ++counts[action.client] <= most)
+        append_action(kept, action);
+    }
+    record.actions = std::move(kept);
+  }
+  return play;
+}
+
 }  // namespace
 
 // Both builds may stop at the repeat of what no room has twice, such as a backend's reply. The laps
@@ -332,7 +347,35 @@ PlayResult Plays::try_comebacks_of(const std::set<uint32_t>& clients, Contenders
   PlayResult result =
       try_laps(lane, {stamps_.renewed(nudge_in_laps(lap, joins, kLaps * window_.steps, number)),
                       "when a player leaves and comes back again and again"});
-  return result.ending.is_failure() ? result : PlayResult();
+  if (!result.ending.is_failure()) return {};
+  if (present.empty() || !fails_for_a_closed_lobby(lane, result, present)) return result;
+  std::set<uint32_t> leavers;
+  std::ranges::set_difference(clients, present, std::inserter(leavers, leavers.end()));
+  return try_comebacks_of(leavers, lane, number);
+}
+
+// Their leaves were made up only so that they could join again. That shows nothing if the game no
+// longer takes joins. The failure must also be none that the patch has put off: both builds have it
+// in that step, though those players neither come back nor act.
+bool Plays::fails_for_a_closed_lobby(Contenders lane, const PlayResult& failed,
+                                     const std::set<uint32_t>& clients) const {
+  const Play once = with_fewer(failed.play, TICKREC_ACTION_JOIN, clients, 1);
+  const Play idle = with_fewer(once, TICKREC_ACTION_INPUT, clients, 0);
+  const auto fails_alike = [&](Contender& build) {
+    const Ending ending = run(build, idle);
+    return ending.kind == failed.ending.kind && ending.step == failed.ending.step;
+  };
+  if (!fails_alike(lane.original) || !fails_alike(lane.patched)) return false;
+  lane.patched.watch = [](const types::WorldView&) {};
+  const auto hash_after = [&](Play play, Step last) {
+    std::erase_if(play.records, [&](const StepRecord& record) { return record.step > last; });
+    return run_unchecked(lane.patched, play).hash;
+  };
+  const Step end = once.records.back().step;
+  const std::optional<StateHash> with_comebacks = hash_after(failed.play, end);
+  return with_comebacks && with_comebacks == hash_after(once, end) &&
+         hash_after(once, terms_.failure) !=
+             hash_after(with_fewer(once, TICKREC_ACTION_JOIN, clients, 0), terms_.failure);
 }
 
 // A server may leak something with each connection. Its players may have other numbers when they

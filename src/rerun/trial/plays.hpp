@@ -166,6 +166,8 @@ class Plays {
   PlayResult try_repeating_the_join(Contenders& lane, size_t number) const;
   PlayResult try_comebacks_of(const std::set<uint32_t>& clients, Contenders& lane,
                               size_t number) const;
+  bool fails_for_a_closed_lobby(Contenders lane, const PlayResult& failed,
+                                const std::set<uint32_t>& clients) const;
   bool bug_needs_moves_of(const std::set<uint32_t>& clients, Contender& original) const;
   PlayResult try_repeating_the_visits(Contenders& lane) const;
   PlayResult try_repeating_the_doubtful(Contenders& lane, size_t number) const;

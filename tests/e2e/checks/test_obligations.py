@@ -250,3 +250,31 @@ def test_nor_is_one_long_after_a_leave_or_a_join_but_its_fix_is(shop, move, step
              *((step, kind, client, "x") for client, step in enumerate(steps, 1))]
     assert verdicts_of(shop, game, [("> 4", "> 5"), ("++corpses", "corpses")], 3000, moves,
                        *shop.check(NO_HARM)) == ["inconclusive", "proved"]
+
+
+def test_a_fix_is_not_doubted_for_a_join_that_a_closed_lobby_ignores(shop):
+    game = world("int harm = 0; bool is_in[3] = {};", """
+        for (const auto& action : actions) {
+          if (action.kind == TICKREC_ACTION_JOIN && n < 500) is_in[action.client] = true;
+          if (action.kind == TICKREC_ACTION_LEAVE) is_in[action.client] = false;
+          if (tickrec::data_of(action) == "rocket" && is_in[action.client]) harm = 2;
+        }
+        if (n > 500 && !is_in[1] && !is_in[2]) harm = 1;""")
+    moves = [(10, JOIN, 1, "x"), (20, JOIN, 2, "x"), (900, INPUT, 2, "rocket")]
+    assert verdicts_of(shop, game, [("harm = 2", "harm = 0")], 950, moves, *shop.check(NO_HARM),
+                       lead=950) == ["proved"]
+
+
+@pytest.mark.parametrize("shows", ['tickrec::data_of(action) == "shot" && is_in[2]', "is_in[2]"])
+def test_but_a_leak_that_is_put_off_in_such_a_game_still_shows(shop, shows):
+    game = world("int harm = 0, corpses = 0; bool is_in[9] = {};", f"""
+        for (const auto& action : actions) {{
+          if (action.kind == TICKREC_ACTION_JOIN && n < 500) is_in[action.client] = true;
+          if (action.kind == TICKREC_ACTION_LEAVE && is_in[action.client] && action.client != 2)
+            is_in[action.client] = false, ++corpses;
+          if ({shows}) harm = corpses > 1;
+        }}""")
+    moves = [*((10, JOIN, client, "x") for client in range(1, 5)), (600, LEAVE, 3, "x"),
+             (800, LEAVE, 4, "x"), (900, INPUT, 2, "shot")]
+    assert verdicts_of(shop, game, [("> 1", "> 2")], 950, moves, *shop.check(NO_HARM),
+                       lead=950) == ["inconclusive"]

@@ -65,10 +65,10 @@ def test_a_marked_failure_among_many_of_another_bug_is_not_proved_by_luck(shop):
                        "--from", 0) == ["inconclusive"]
 
 
-def test_a_fix_is_not_doubted_for_a_join_that_a_closed_lobby_ignores(shop):
-    game = world("int harm = 0; bool is_in[3] = {};", """
+def test_a_fix_is_not_doubted_for_a_join_that_a_closed_lobby_only_counts(shop):
+    game = world("int harm = 0, refused = 0; bool is_in[3] = {};", """
         for (const auto& action : actions) {
-          if (action.kind == TICKREC_ACTION_JOIN && n < 500) is_in[action.client] = true;
+          if (action.kind == TICKREC_ACTION_JOIN) n < 500 ? is_in[action.client] = true : ++refused;
           if (action.kind == TICKREC_ACTION_LEAVE) is_in[action.client] = false;
           if (tickrec::data_of(action) == "rocket" && is_in[action.client]) harm = 2;
         }
