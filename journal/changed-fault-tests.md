@@ -126,6 +126,13 @@ It had itself written the changes to `test_monitoring.py`, `test_http_connection
 | `Dealing.AFullFleetSplitsNothing` | It counts plays that began, and its rivals have a minute of work | **Looser** alone, since offers may wait. `OffersNeverBeginOnCoresThatStayTaken` makes up for it |
 | `test_a_server_that_calls_parallel_for_links` | An expected failure that gave way to `test_parallel_loops.py` | Stricter, but only from C++ |
 
+## Proofs from one queue, and written globals
+
+| Test | Now | Judgement |
+|---|---|---|
+| `test_a_spread_proof_is_the_same_though_a_worker_dies` | The command has one core, since its own cores now race the workers and would win. It repeats until the killed worker had a play and two pieces are workers'. Each round demands the same report | As strict, by a model tester that did not write it. It asked for the part about the victim's play |
+| `test_but_not_if_the_user_chose_the_first_step`, an expected failure | Gone, since [it demanded a wrong answer](late-set-up.md#caches). A test of the report's reason, and of a patch that does keep to `--from`, takes its place | It causes no fault, and no second model has read it |
+
 ## A second reading at 6a17bdee
 
 Another model, which wrote none of these changes, read them. It did not run these tests.

@@ -60,6 +60,9 @@ These are processor seconds for the last 900 of a small game's 9,000 steps, one 
 | A member of the world | 0.63 | 0.60 | 0.66 |
 | A global | 0.62 | **5.67** | 0.76 |
 
+`--from` does not lift this. An expected failure once demanded that it should, for a balance that a fix caps before the window. But nothing tells that balance from a cache, for which "No difference" from the recorded world
+would be a pass of code that never ran (rule 22). The verdict from step 0 is true, names its question, and says why it was asked. So that expected failure was wrong, and is gone.
+
 ### What no test can decide
 
 Once the start is gone, two sessions can have the same recording: in one the lost steps called `fill(41)` from the patched line, and in the other from a line that is as it was.

@@ -33,9 +33,12 @@ def test_a_fix_that_leaves_a_global_otherwise_is_judged_from_step_0(shop, rerun_
         ("static_set_up", "g_balance")]
 
 
-@open_bug
-def test_but_not_if_the_user_chose_the_first_step(shop, rerun_with_fix):
-    assert shop.json(*rerun_with_fix, "--from", FIRST, code=None)["first_step"] == FIRST
+def test_the_report_says_why_and_a_patch_that_differs_later_keeps_to_from(shop, rerun_with_fix):
+    text = shop.tickrec(*rerun_with_fix, "--from", FIRST, code=DIFFERS).stdout
+    assert "from step 0" in text and "g_balance" in text
+    late = shop.build(edited(FIX, "if (n <= 30) g", f"g_balance += n == {LAST}; if (n <= 30) g"))
+    report = shop.json(*rerun_with_fix[:-1], late, "--from", FIRST, code=DIFFERS)
+    assert (report["first_step"], report["first_difference"]["step"]) == (FIRST, LAST)
 
 
 @open_bug
