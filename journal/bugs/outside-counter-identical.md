@@ -8,7 +8,7 @@ With a new field too, the default said `equivalent` if the count ran out in the 
 
 **Cause.** A play changed processes at each checkpoint, and again at the window after a play from step 0. A new process has only the world.
 
-**Fix.** `OutsideState` says whether a process may have kept anything else. The player watches the game's `TICKREC_OUTSIDE` globals. Scopes, allowed imports and stray thread-locals cannot be watched, and always count.
+**Fix.** `OutsideState` says whether a process may have kept anything else. The player watches the game's `TICKREC_OUTSIDE` globals. What a scope keeps cannot be watched, so it counts from the first step that enters one. Allowed imports and stray thread-locals always count.
 Intervals end where there is such state. After a play from step 0 the first process plays on through the window beside a restored one, and the snapshot is used only if they agree.
 
 | Also considered | Why not |

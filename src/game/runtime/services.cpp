@@ -1,5 +1,6 @@
 // The functions that tickrec/game.h offers to a game.
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <cstdio>
 #include <cstring>
@@ -85,8 +86,13 @@ void tickrec_save(const void* data, size_t size) {
   process.saved_bytes += size;
 }
 
+// A patch's play may change processes for as long as this stands still:
+// rerun/trial/outside_state.hpp.
+std::atomic<uint64_t> tickrec_scopes_entered;
+
 // What these notes load may differ in a re-run, so they come where the traces are wiped.
 void tickrec_outside_begin() {
+  tickrec_scopes_entered.fetch_add(1, std::memory_order_relaxed);
   if (is_in_call() && lane().outside_depth == 0) lane().error_before_scope = errno;
   if (allocates_in_world() && !is_in_job()) note_start_of_scope();
   enter_scope();

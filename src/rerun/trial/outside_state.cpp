@@ -8,10 +8,14 @@ namespace {
 
 // The player reads them after each step.
 constexpr uint64_t kMostBytesWatched = 64 << 10;
+// What a scope keeps cannot be watched, but that it was entered can. A build of 0.3.0 lacks this.
+constexpr std::string_view kScopesSymbol = "tickrec_scopes_entered";
 
-// Those that the game marks TICKREC_OUTSIDE. The runtime's own are made again by a restore.
+// Those that the game marks TICKREC_OUTSIDE. The runtime's own are made again by a restore,
+// but for its count of scopes.
 std::set<std::string_view> names_of_outside_globals(const elf::File& file) {
   std::set<std::string_view> names;
+  if (file.symbol_named("tickrec_outside_begin") != nullptr) names.insert(kScopesSymbol);
   const elf::Section* const outside = file.section(".tickrec.outside");
   if (outside == nullptr) return names;
   for (const elf::Symbol& symbol : file.symbols()) {
@@ -21,12 +25,11 @@ std::set<std::string_view> names_of_outside_globals(const elf::File& file) {
   return names;
 }
 
-// In a scope, or in a call that is let through, it reaches libc's own state.
+// In a call that is let through, it reaches libc's own state.
 bool has_unseen_ways(const types::Program& patch, const Imports& allowed) {
   const elf::File& file = patch.file();
   const game::Definition& game = patch.definition();
-  return file.symbol_named("tickrec_outside_begin") != nullptr ||
-         (!game.keeps_thread_locals && !game.owns_its_memory) ||
+  return (!game.keeps_thread_locals && !game.owns_its_memory) ||
          game::has_stray_thread_locals(file, game) ||
          std::ranges::any_of(file.imports(), [&](const elf::Import& import) {
            return allowed.contains(import.name);
