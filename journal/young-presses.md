@@ -27,3 +27,5 @@ A trace of every call showed three reasons why it took five times that.
 | Bases that were being made in idle time paused only once the press's own keys were asked for, and never on the room's machine | They pause whenever sent ones would, for their room's first 10 s |
 
 Two presses in each of three runs, in turn, at a load of 66 to 81: the answers came 2.4 s after the start on average before, and 1.8 after. The changes were not timed apart.
+
+On 300 real machines without these changes, two of the four slowest young presses had two slow holders, and so asked no other until one of those had finished. Each late holder now gets a rival once any has.

@@ -313,7 +313,7 @@ class Round {
                                                        longest_hold_, alone);
     if (!candidate.is_hedged) {
       os::Time hedge_at = slow_at;
-      if (alone && order_.hedge_after)
+      if ((alone || order_.hedges_early) && order_.hedge_after)
         hedge_at = std::min(slow_at, candidate.asked_at + time_to_hedge(candidate));
       if (now < hedge_at) return hedge_at;
       if (!host_.budget.take_hedge()) return now + kRetry;

@@ -50,7 +50,7 @@ struct HoldOrder {
   // allows. That is no trouble.
   std::optional<os::Duration> hedge_after;
   // That one would have no more to do than the others had, so it is asked without waiting until the
-  // last is an outlier.
+  // last is an outlier, and for each that is late once any has finished.
   bool hedges_early = false;
   // Optional. With it the answer is never kUnreachable. It ends when another round is worth trying,
   // and may give the order other candidates and zones.

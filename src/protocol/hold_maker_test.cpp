@@ -430,6 +430,16 @@ TEST_F(HoldMaker, AsksAFourthNoLaterForALastRecorderThatSaysItLags) {
   EXPECT_THAT(machines(make()), UnorderedElementsAre("a", "b", "c"));
 }
 
+TEST_F(HoldMaker, AsksOneMoreForEachLateRecorderOnlyIfThatCostsTheMakerNothing) {
+  add("a");
+  for (const char* name : {"slow", "slower"}) add(name).sync_time = 900ms;
+  for (const char* name : {"b", "c"}) add(name);
+  order.hedge_after = 150ms;
+  EXPECT_THAT(machines(make()), UnorderedElementsAre("a", "slow", "slower"));
+  order.hedges_early = true;
+  EXPECT_THAT(machines(make()), UnorderedElementsAre("a", "b", "c"));
+}
+
 TEST_F(HoldMaker, AfterALongWaitAsksOnlyTheEarlierHoldersOfARelease) {
   for (const char* name : {"a", "b"}) add(name);
   add("slow").sync_time = 600ms;
