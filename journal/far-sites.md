@@ -27,8 +27,8 @@ Each figure is one run on a shared computer, with a thread that delays packets.
 | A young room's press, 20 MB of its own, s | 13 to 23 | 1.2 to 2.0 | 1.2 to 2.1 |
 | Repair, from the far zone's start, MB/s | 4 to 5 | 29, and 45 at best | 21 |
 
-**Repair misses half of the link by far.** In the simulation, whose link carries 125 MB/s and has no TCP, it gets over half. We suspect the window's collapse under the machine's load, and the longer allowed delay came after these runs.
-It has not been timed on the real link, and nor has what the gateway's window gains by itself. The first 5 s of a run go to the restart, and to the gateway's wait for a new recorder.
+**Repair then missed half of the link by far.** In the simulation, whose link carries 125 MB/s and has no TCP, it gets over half. We suspect the window's collapse under the machine's load, and the longer allowed delay came after these runs.
+[A later run](#repair-on-the-link-at-a-load-of-30) has that. What the gateway's window gains by itself was not timed. The first 5 s of a run go to the restart, and to the gateway's wait for a new recorder.
 
 ## Losing one of three sites
 
@@ -40,3 +40,15 @@ The cost is that a room which has left a site stays in two, and repair copies ea
 
 In the second run, at a load of 110, every gate held: all 91 presses were saved and re-ran, and repair ended 43 s after the loss. From 18 s after it on, no press took half a second to save.
 In the first 10 s, established rooms took up to 1.8 s. Rooms that had just started took up to 5.5 s, since they were placed in the lost site, and a first base waits long for a silent recorder.
+
+## Repair on the link, at a load of 30
+
+The far zone's three disks were emptied, with 45 marks of 20 MB to copy. Nine plain connections carried 260 MB/s. Cells are MB in each second, from the first in which any crossed.
+
+| | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| As it is | 3 | 24 | 44 | 73 | 79 | 141 | 154 | 134 | 198 | 79 |
+| With a wide first window for each pair, and the gateway's growing twice as fast | 10 | 45 | 22 | 81 | 100 | 207 | 201 | 205 | 53 | 19 |
+
+So the longer allowed delay did mend the collapse. Repair has over half of the link from its sixth second on, and 38% over this whole gigabyte.
+A pair of recorders needs 1.5 s for its first mark, while it opens eight connections, and 0.5 s for later ones. The second row's changes did not shorten that start, and were not kept.

@@ -45,3 +45,11 @@ So 3 ms needs about a quarter of the calls. The aftermath, the lead-up and the c
 ## What is at risk
 
 One rotten list takes, at the next restart, every copy on that disk which names it. That is like a rotten base, except that those copies are gone and not damaged, so repair must send them whole. While the recorder runs, it writes the list again from memory.
+
+## A census of a press
+
+With 40 small rooms, 100 presses a second, nine recorders and three gateways, a press took 21 ms on a shared computer at a load of 23: 13 at recorders, 5.5 in its uplink and 2.8 at gateways.
+It made 17 calls for its five holds, 11 reports to gateways and 4 calls of the ledger. No function has a tenth, and a call costs about 0.3 ms at each end because every process wakes with cold caches.
+
+A recorder that has sent a gateway 100 reports in a row now sends it eight a second. That cut the gateways' time from 408 ms a second to 157 in two runs at a load of about 40, and the whole by about a seventh.
+**3 ms is out of this design's reach.** It allows five calls, and the window and its enrolment take those. The next steps would be one call for the three last holds, and no shortcut for a game that catches up in less time than one costs.

@@ -1,6 +1,7 @@
 #include "recorder/reports/reporter.hpp"
 
 #include "base/log.hpp"
+#include "os/allowance.hpp"
 #include "protocol/heartbeat.hpp"
 #include "protocol/retry.hpp"
 #include "recorder/store/listing.hpp"
@@ -14,6 +15,9 @@ using protocol::kHeartbeat;
 
 constexpr os::Duration kFirstRetry = 250ms;
 constexpr os::Duration kLate = 2s;
+// In a flood of presses, a report for each would cost as much as its holds.
+constexpr double kReportsPerSecond = 8;
+constexpr double kReportsInBurst = 100;
 constexpr uint64_t kQuietFailures = 10;  // At a gateway that has never answered.
 // An inventory then fits in a socket's buffer, and holds a gateway up for about a millisecond.
 constexpr int kEntriesOfAKind = 200;
@@ -54,6 +58,7 @@ void Reporter::report_now() {
 
 os::Task<> Reporter::run() {
   start_over();
+  os::Allowance reports(kReportsPerSecond, kReportsInBurst);
   for (bool is_repeat = false;;) {
     const bool is_awaited = backlog_.wanted_now || !whole_;
     const Inventory inventory = co_await next_inventory();
@@ -80,7 +85,9 @@ os::Task<> Reporter::run() {
     period_ = protocol::heartbeat_of(*reply);
     if (inventory.more()) continue;
     is_repeat = !is_repeat && host_.loop.now() > sent + kLate && repeat_new_holds(inventory);
-    const os::Time gap_ends = sent + std::chrono::milliseconds(reply->news_gap_ms());
+    reports.spend(sent, 1);
+    const os::Time gap_ends =
+        std::max(sent + std::chrono::milliseconds(reply->news_gap_ms()), reports.ready_at());
     while (!backlog_.wanted_now && host_.loop.now() < std::min(gap_ends, heartbeat_))
       co_await backlog_.grew.wait_until(std::min(gap_ends, heartbeat_));
     while (!has_urgent_news() && host_.loop.now() < heartbeat_)

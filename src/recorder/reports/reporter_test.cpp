@@ -41,6 +41,19 @@ TEST_F(Reporting, WithASlowHeartbeatOnlyAWindowIsReportedAtOnce) {
   EXPECT_EQ(view_of(machine).holds.size(), 2);
 }
 
+TEST_F(Reporting, AFloodOfPressesSharesItsReports) {
+  const auto flood = [&] {
+    const uint64_t before = view_of(machine).sequence;
+    for (int i = 0; i < 250; ++i, universe.run_for(20ms)) held_on(machine, 100);
+    return view_of(machine).sequence - before;
+  };
+  universe.run_for(1s);
+  flood();
+  EXPECT_LT(flood(), 80);
+  universe.run_for(150ms);
+  EXPECT_EQ(view_of(machine).holds.size(), 500);
+}
+
 TEST_F(Reporting, AGatewayThatForgotEverythingHearsItAllAgain) {
   Room room = new_room();
   const std::vector<Piece> pieces = play(room, 10);
