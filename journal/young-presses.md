@@ -29,3 +29,13 @@ A trace of every call showed three reasons why it took five times that.
 Two presses in each of three runs, in turn, at a load of 66 to 81: the answers came 2.4 s after the start on average before, and 1.8 after. The changes were not timed apart.
 
 On 300 real machines without these changes, two of the four slowest young presses had two slow holders, and so asked no other until one of those had finished. Each late holder now gets a rival once any has.
+
+## A worker that did not hear
+
+The next run on those machines had empty disks, and its first 10 s were worse: 2.0 s at the median and 4.4 at worst, against 0.53 and 3.1. Its memory had not been used lately, so the host had to find each page.
+That was a fifth of all busy time, against a thirtieth, and mostly for the rescue files and the recorders' writes. So the runs do not compare.
+
+It did show a worse fault. On six healthy machines that were read, the first call for a press's keys took 2 to 4 s. Each time the worker was making another world in idle time, and both ended together.
+At niceness 10 its session had about 2% of the core, and it raises that only once its loop has read the call. We believe that the loop was waiting to allocate, behind the other thread's one call for 40 MB of pages. That was not traced.
+
+So pages are now found 256 kB at a time, and a worker has a recorder's usual priority while it makes any world.

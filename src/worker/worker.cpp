@@ -66,14 +66,13 @@ os::Task<> Worker::keep_measuring() {
 }
 
 // An acknowledgement that waits for a world must wait no longer than it would for its room. Any
-// lower than its usual priority, a worker on a full core takes a second even to hear that it is
-// awaited (journal/recipes.md). A trial stands for a base that a recorder would otherwise take, and
-// its room's uplink keeps a whole world until it is over.
+// other world stands for a base that the recorder would have to take, and has its priority. With
+// less, a worker that is making one on a full core takes seconds even to hear that another is
+// awaited (journal/young-presses.md).
 void Worker::set_priority() {
-  const protocol::MakeChunks::Urgency urgency = world_maker_.urgency();
-  const int wanted = urgency == protocol::MakeChunks::AWAITED ? kNicenessOfPress
-                     : urgency == protocol::MakeChunks::USUAL ? kNicenessBesideSteps
-                                                              : kNicenessOfSpareTime;
+  const std::optional<protocol::MakeChunks::Urgency> urgency = world_maker_.urgency();
+  int wanted = urgency ? kNicenessBesideSteps : kNicenessOfSpareTime;
+  if (urgency == protocol::MakeChunks::AWAITED) wanted = kNicenessOfPress;
   if (wanted != niceness_ && set_session_niceness(wanted)) niceness_ = wanted;
 }
 

@@ -80,9 +80,9 @@ WorldMaker::WorldMaker(os::RealHost& real, std::function<void()> on_change)
 
 WorldMaker::~WorldMaker() = default;
 
-MakeChunks::Urgency WorldMaker::urgency() const {
-  MakeChunks::Urgency highest = MakeChunks::IDLE_TIME;
-  for (const auto& [key, world] : worlds_) highest = std::max(highest, key.second);
+std::optional<MakeChunks::Urgency> WorldMaker::urgency() const {
+  std::optional<MakeChunks::Urgency> highest;
+  for (const auto& [key, world] : worlds_) highest = std::max(highest, std::optional(key.second));
   return highest;
 }
 

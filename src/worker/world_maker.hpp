@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <optional>
 
 #include "base/ids.hpp"
 #include "os/real_host.hpp"
@@ -21,8 +22,8 @@ class WorldMaker {
   ~WorldMaker();
 
   os::Task<protocol::MakeChunks::Reply> answer(protocol::MakeChunks request);
-  // The highest of the worlds that it has.
-  protocol::MakeChunks::Urgency urgency() const;
+  // The highest of the worlds that it has, if any.
+  std::optional<protocol::MakeChunks::Urgency> urgency() const;
 
  private:
   struct World;

@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
+
 #include "base/limits.hpp"
 
 namespace tickrec::rerun {
@@ -46,7 +48,13 @@ void WorldFile::grow(uint64_t size) {
   bytes_ = {bytes_.data(), size};
 }
 
-void WorldFile::find_memory() const { madvise(bytes_.data(), bytes_.size(), MADV_POPULATE_READ); }
+// In parts, since no other thread can allocate during a call, and this one may have little
+// priority.
+void WorldFile::find_memory() const {
+  constexpr size_t kPartBytes = 256 * limits::kKiB;
+  for (size_t at = 0; at < bytes_.size(); at += kPartBytes)
+    madvise(&bytes_[at], std::min(kPartBytes, bytes_.size() - at), MADV_POPULATE_READ);
+}
 
 void WorldFile::follow_size() {
   const uint64_t size = size_of(fd());
