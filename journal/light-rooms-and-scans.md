@@ -17,6 +17,9 @@ The first two cures came first. A run on 300 machines then still had 303 steps p
 The first cure had also made it likelier in a young room: on a full core a working set may protect the whole world, and so starts for marks of only 250 µs.
 There, marks also went one step before anything was protected, which cost one scan each time.
 
+A second run on 300 machines had 9 such steps, each in another room and none near its start. We take them for single escapes: a slow host made one step long, in a room whose looks had once met the stores at a step's end.
+So marks now count as found only if their step went on to another look, and only for 16 looks.
+
 ## Figures
 
 Four rooms start together on one core of a shared computer, and play 45 steps. No step was unhashed.

@@ -197,7 +197,6 @@ void MarkAllowance::look(ucontext_t& interrupted) {
   // start of a step too much weight, and marks cannot have spent their allowance yet.
   if (const Duration rest = first_look_ - step_time_; rest > kMostLate) return look_in(rest);
   const double here = share_at(interrupted);
-  const bool knew_of_marks = share_.has_found_marks();
   share_.add_look(was_in_page_fault(interrupted) ? 0 : here);
   const int64_t faults = capture::FaultAlarm::faults();
   const bool is_filling =
@@ -219,10 +218,10 @@ void MarkAllowance::look(ucontext_t& interrupted) {
   const double share = has_idle_time_ ? share_.cautious() : share_.likely();
   const Rule rule = rule_for(share);
   const bool may_be_spent = share_.looks() >= rule.least_looks && added_at(share) > rule.allowance;
-  // Caution alone costs no room a scan. The first look to find marks may have met the few stores
-  // that end a light step, so the step must also outlast it.
-  const bool is_spent = may_be_spent && knew_of_marks;
-  if (may_be_spent && !is_spent && share_.has_found_marks() && !has_filled_too_much)
+  // Caution alone costs no room a scan: marks must have been seen, or the looks cost too much.
+  const bool is_spent =
+      may_be_spent && (share_.has_marks_in_mid_step() || added_at(0) > rule.allowance);
+  if (may_be_spent && !is_spent && here > 0 && !has_filled_too_much)
     return look_in(kBetweenLooksInDenseCode);
   if (!is_spent && !has_filled_too_much) {
     // Looks are dear, so the next one comes no sooner than the allowance could be spent.

@@ -14,6 +14,8 @@ class MarkShare {
  public:
   void begin_step() { looks_ = sum_ = sum_of_squares_ = 0; }
   void add_look(double share) {
+    looks_since_marks_ = looks_ > 0 && last_ > 0 ? 0 : looks_since_marks_ + 1;
+    last_ = share;
     ++looks_;
     sum_ += share;
     sum_of_squares_ += share * share;
@@ -22,8 +24,9 @@ class MarkShare {
   }
 
   double looks() const { return looks_; }
-  // Whether any look in the room's life has.
-  bool has_found_marks() const { return usual_ > 0; }
+  // Whether a recent look found marks, and its step went on to another. A light step has its few
+  // stores at its end, and a stall may make it long.
+  bool has_marks_in_mid_step() const { return looks_since_marks_ < kRecentLooks; }
   // Whether likely() may be far out. A step with few looks has them all near its end.
   bool is_rough() const { return looks_ < kLeastLooks || remembered_ < kLooksToBeSure; }
   // What this step's looks suggest, however few they are.
@@ -47,6 +50,7 @@ class MarkShare {
  private:
   static constexpr double kLooksRemembered = 256;  // A few seconds of a heavy room.
   static constexpr double kLooksToBeSure = 64;
+  static constexpr double kRecentLooks = 16;  // A real game has marks in them 998 times in 1,000.
   // Above this a step must show it by itself, so that one flood does not make later steps escape.
   static constexpr double kMostUsual = 0.2;
   static constexpr double kLeastLooks = 3;  // Fewer have no spread to speak of.
@@ -61,6 +65,8 @@ class MarkShare {
   double sum_of_squares_ = 0;
   double remembered_ = 0;
   double usual_ = 0;
+  double last_ = 0;
+  double looks_since_marks_ = kRecentLooks;
 };
 
 }  // namespace tickrec::room

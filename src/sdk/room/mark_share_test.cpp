@@ -39,6 +39,16 @@ TEST(MarkShare, LooksAtOnlyTheEndsOfStepsAreNeverSure) {
   EXPECT_FALSE(share.is_rough());
 }
 
+TEST(MarkShare, OnlyRecentMarksThatAStepOutlastsAreInMidStep) {
+  MarkShare share;
+  for (int step = 0; step < 100; ++step) likely_after(share, {0, 0.6});
+  EXPECT_FALSE(share.has_marks_in_mid_step());
+  likely_after(share, {0.6, 0});
+  EXPECT_TRUE(share.has_marks_in_mid_step());
+  for (int step = 0; step < 16; ++step) likely_after(share, {0.6});
+  EXPECT_FALSE(share.has_marks_in_mid_step());
+}
+
 TEST(MarkShare, CautionIsGreatestInAYoungRoomAndFadesWhereLooksFindNoMarks) {
   MarkShare share;
   EXPECT_EQ(likely_after(share, {0}), 0);
