@@ -39,8 +39,9 @@ recorder::ColdOptions cold_options(const protocol::Settings& settings, os::RealH
     try {
       if (store.place.starts_with('/') && !settings.data.empty())
         check_apart(store.place, settings.data);
-      const auto bucket = cold::open_bucket(real, client, store.place, store.key);
-      options.stores.push_back({store.place, store.copies, [bucket](os::Host&) { return bucket; }});
+      auto bucket = cold::open_bucket(real, client, store.place, store.key);
+      options.stores.push_back(
+          {store.place, store.copies, [bucket](os::Host&) { return std::shared_ptr(bucket); }});
     } catch (const Error& error) {
       fail(Cause::kInvalid, "setting '{}': {}", key, error.what());
     }

@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/files.hpp"
 #include "os/signal.hpp"
 #include "os/thread_pool.hpp"
@@ -40,7 +42,8 @@ bool give_name(const fs::path& draft, const fs::path& root, const fs::path& name
                Bucket::IfThere if_there) {
   fs::path folder = root;
   for (const fs::path& part : name.parent_path()) {
-    if (::mkdir((folder /= part).c_str(), 0700) != 0 && errno != EEXIST) return false;
+    folder /= part;
+    if (::mkdir(folder.c_str(), 0700) != 0 && errno != EEXIST) return false;
   }
   const fs::path path = root / name;
   if (if_there == Bucket::IfThere::kReplace) return ::rename(draft.c_str(), path.c_str()) == 0;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "cold/note.pb.h"
 #include "cold/pack_store.hpp"
 #include "format/records.hpp"

@@ -51,7 +51,7 @@ os::Task<PackEntry> PackStore::add(Claimant by, Objects objects) {
       co_await bucket_.list(path("packs", group), "", kEditionsTried);
   for (const std::string& edition : editions) {
     if (!is_hex(edition, kEditionBytes)) continue;
-    pack.set_name(group + "/" + edition);
+    pack.set_name(fmt::format("{}/{}", group, edition));
     co_await claim(by, pack.name());
     const bool is_closed = co_await bucket_.has(path("claims", pack.name() + "/" + kClosed));
     if (is_closed) continue;
@@ -149,7 +149,7 @@ os::Task<std::vector<MarkId>> PackStore::some_marks(size_t limit) {
   std::vector<MarkId> marks;
   const std::vector<std::string> shards = co_await bucket_.list(folder_ + "/marks", "", kShards);
   if (shards.empty()) co_return marks;
-  const std::string shard = shards[host_.random.below(shards.size())];
+  const std::string& shard = shards[host_.random.below(shards.size())];
   const std::string folder = folder_ + "/marks/" + shard;
   std::vector<std::string> names = co_await bucket_.list(folder, "", limit);
   if (names.size() == limit && host_.random.below(4) > 0)
