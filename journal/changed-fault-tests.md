@@ -145,3 +145,9 @@ The two tests of `diverged_marks` and `test_idle_connections_give_way_to_a_new_o
 | The fleet's trial | It presses while the backlog is saved, and an unconfirmed search has failed | Stricter. But those presses' look-ups get 1 s, where the others get 0.3. **Its re-runs have no budget, and may all fail.** One search or look-up in a hundred may fail too |
 | `bench/fleet/simulated` | It compares the busiest machines of three classes, where it compared six roles | **Looser.** By the figures of 1,000 machines, a seed may reach 176 packets a second for 82, an ordinary machine 176 for 118, and a keeper 1,038 for 576 |
 | `test_the_nodes_next_room_sends_what_a_killed_pod_has_left` | It sets aside marks that say "was killed". Its first draft expected one mark in all | The draft was wrong, since a kill is promised a mark. As strict on the press. **Looser:** the kill's marks are neither counted nor re-run |
+
+## Quotas
+
+| Test | Now | Judgement |
+|---|---|---|
+| The simulation's referee | It takes `over_quota` as a reason for a refusal, as it takes `flooding`. Each simulated machine's rooms have a token of their own | A changed promise. It still demands that a recorder answered `SHARE_FULL` |

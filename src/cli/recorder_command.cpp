@@ -23,7 +23,11 @@ constexpr const char* kDefaultAddress = "127.0.0.1:7410";
 
 http::Site::Monitor monitor(const recorder::Recorder& recorder) {
   return {[&] { return recorder.ready() ? recorder.usage().trouble() : "it is checking its disk"; },
-          [&](http::Metrics& metrics) { http::measure_usage(metrics, recorder.usage()); },
+          [&](http::Metrics& metrics) {
+            const protocol::Usage usage = recorder.usage();
+            http::measure_usage(metrics, usage);
+            for (const protocol::TeamUsage& team : usage.teams()) http::measure_team(metrics, team);
+          },
           [&] { return recorder.ready(); }};
 }
 
@@ -81,6 +85,7 @@ struct RunRecorder {
          .budget_bytes = settings.budget_bytes,
          .mark_share = settings.mark_share,
          .start_share = settings.start_share,
+         .first_team = std::string(protocol::role_name(protocol::Role::kRoom)),
          .copies = settings.copies,
          .cold = cold_options(settings, context.real(), client)},
         gatekeeper);

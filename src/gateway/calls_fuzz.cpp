@@ -91,7 +91,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
               ledger::Rebuild>(cluster, "recorder:1", data[0], damage.substr(0, cut));
   send_one_of<Place, LocateMark, LocateSteps, SearchMarks, DescribeMark, SearchSessions,
               DescribeSession, ReleaseMarks, ReleaseMatching, RestoreMarks, GetVersion, NoteSaved,
-              Find, EditMark, GetStatus, Drain, RevokeToken, ListWorkers>(
+              Find, EditMark, GetStatus, Drain, RevokeToken, ListWorkers, ListQuotas, SetQuota>(
       cluster, "gateway:1", data[1], damage.substr(cut));
   return 0;
 }

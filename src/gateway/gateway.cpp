@@ -1,5 +1,6 @@
 #include "gateway/gateway.hpp"
 
+#include "gateway/changes/quotas.hpp"
 #include "gateway/changes/revoker.hpp"
 #include "gateway/changes/rules.hpp"
 #include "gateway/index/timing.hpp"
@@ -87,7 +88,8 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
   server_.on<SearchMarks>(kAnyone, std::bind_front(&Gateway::ask_serialised, this));
   serve_people<LocateMark, LocateSteps, DescribeMark, SearchSessions, DescribeSession, ReleaseMarks,
                ReleaseMatching, RestoreMarks, GetVersion, NoteSaved, Find, EditMark, GetStatus,
-               Drain, RevokeToken, ListRules, ChangeRule, ListHooks, ChangeHook, TestHook>();
+               Drain, RevokeToken, ListRules, ChangeRule, ListHooks, ChangeHook, TestHook,
+               ListQuotas, SetQuota>();
 }
 
 Inventory::Reply Gateway::hear(Index::Way way, const Inventory& inventory) {
@@ -405,6 +407,17 @@ os::Task<ChangeHook::Reply> Gateway::ask(Caller caller, ChangeHook request) {
 os::Task<TestHook::Reply> Gateway::ask(Caller caller, TestHook request) {
   co_await admit(caller, kOperators, "test hooks");
   co_return co_await hooks_.test(caller, std::move(request));
+}
+
+os::Task<ListQuotas::Reply> Gateway::ask(Caller caller, ListQuotas /*request*/) {
+  co_await admit(caller, kReaders, "read quotas");
+  co_return co_await list_quotas(feed_.client(), index_.fleet());
+}
+
+os::Task<SetQuota::Reply> Gateway::ask(Caller caller, SetQuota request) {
+  const Receipt receipt = co_await admit_change(caller, kOperators, "set quotas");
+  co_await admitter_.require_admitted();
+  co_return co_await set_quota(host_, index_.fleet(), proposer_, receipt, std::move(request));
 }
 
 GetStatus::Reply Gateway::status() const {

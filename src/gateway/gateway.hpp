@@ -87,6 +87,8 @@ class Gateway {
   os::Task<protocol::ListHooks::Reply> ask(protocol::Caller caller, protocol::ListHooks request);
   os::Task<protocol::ChangeHook::Reply> ask(protocol::Caller caller, protocol::ChangeHook request);
   os::Task<protocol::TestHook::Reply> ask(protocol::Caller caller, protocol::TestHook request);
+  os::Task<protocol::ListQuotas::Reply> ask(protocol::Caller caller, protocol::ListQuotas request);
+  os::Task<protocol::SetQuota::Reply> ask(protocol::Caller caller, protocol::SetQuota request);
 
   // Those checks alone. Throws kDenied or kUnavailable.
   os::Task<> admit(const protocol::Caller& caller, protocol::Roles roles, std::string_view action,

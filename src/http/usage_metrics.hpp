@@ -30,4 +30,12 @@ inline void measure_usage(Metrics& metrics, const protocol::Usage& usage,
   }
 }
 
+inline void measure_team(Metrics& metrics, const protocol::TeamUsage& usage) {
+  const Metrics::Labels labels{{"team", usage.team()}};
+  metrics.gauge("team_held_bytes", "What a team's marks fill", usage.held_bytes(), labels);
+  metrics.gauge("team_part_bytes", "A team's part of the share", usage.part_bytes(), labels);
+  metrics.counter("team_refusals", "How often a recorder has refused a mark for its team's quota",
+                  usage.refusals(), labels);
+}
+
 }  // namespace tickrec::http

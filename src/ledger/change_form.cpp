@@ -7,6 +7,7 @@
 #include "base/limits.hpp"
 #include "base/text.hpp"
 #include "ledger/hook_rows.hpp"
+#include "protocol/quotas.hpp"
 
 namespace tickrec::ledger {
 namespace {
@@ -140,6 +141,8 @@ void check(const Deliver& deliver) {
   for (const Deliver::Failure& failure : deliver.failures())
     limits::check_bytes("a failure's reason", failure.why().size(), limits::kNoteBytes);
 }
+
+void check(const protocol::SetQuota& change) { protocol::check_quota(change.quota()); }
 
 // A row that is malformed is passed over.
 void check(const Absorb& /*absorb*/) {}

@@ -34,6 +34,7 @@ void visit(const Change& change, Visitor visitor) {
     case Change::kRule:       return visitor(change.rule());
     case Change::kHook:       return visitor(change.hook());
     case Change::kDeliver:    return visitor(change.deliver());
+    case Change::kSetQuota:   return visitor(change.set_quota());
     case Change::KIND_NOT_SET: return;
       // clang-format on
   }

@@ -6,6 +6,7 @@
 
 #include "ledger/judging.hpp"
 #include "ledger/row_value.hpp"
+#include "protocol/quotas.hpp"
 #include "protocol/restored_edits.hpp"
 
 namespace tickrec::ledger {
@@ -607,6 +608,25 @@ TEST(OldRecords, GiveOneResultInAnyOrder) {
     ASSERT_THAT(bench.history(), ElementsAre("new", "fixed", "open"));
     ASSERT_EQ(bench.member('b').state(), MemberRow::DRAINED);
   } while (std::ranges::next_permutation(order).found);
+}
+
+TEST_F(Judge, KeepsABoundedNumberOfQuotasAndRefusesALateChangeToOne) {
+  const auto quota_of = [](const std::string& team, std::optional<uint32_t> weight) {
+    Change change;
+    change.mutable_set_quota()->mutable_quota()->set_team(team);
+    if (weight) change.mutable_set_quota()->mutable_quota()->set_weight(*weight);
+    return change;
+  };
+  const uint64_t before = context.entry;
+  for (int team = 0; team < protocol::kMostQuotas; ++team)
+    EXPECT_EQ(refusal_of(quota_of(std::to_string(team), 2), before), Answer::NONE);
+  EXPECT_EQ(refusal_of(quota_of("7", 3), before), Answer::CHANGED);
+  EXPECT_EQ(refusal_of(quota_of("", 3)), Answer::MALFORMED);
+  EXPECT_EQ(refusal_of(quota_of("one more", 3)), Answer::FULL);
+  EXPECT_EQ(refusal_of(quota_of("7", std::nullopt)), Answer::NONE);
+  EXPECT_EQ(refusal_of(quota_of("one more", 3)), Answer::NONE);
+  EXPECT_EQ(parse_row<protocol::Quotas>(*table.get(kQuotasKey)).quotas_size(),
+            protocol::kMostQuotas);
 }
 
 TEST_F(Judge, TakesALaterLedgersEditsOnceAndNoneOfItsReleases) {

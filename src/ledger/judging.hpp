@@ -123,6 +123,8 @@ void adopt_hook(Judging& judging, BytesView id, const HookRow& row);
 
 // rule_changes.cpp
 void apply(Judging& judging, const protocol::ChangeRule& change);
+// quota_changes.cpp
+void apply(Judging& judging, const protocol::SetQuota& change);
 // old_records.cpp
 void apply(Judging& judging, const Import& import);
 // other_lineage.cpp

@@ -128,6 +128,10 @@ void apply(Judging& judging, const Absorb& absorb) {
       if (takes_releases) judging.rows.put(key, *rule);
     } else if (auto hook = row_under<HookRow>(kHookRows, kHookIdBytes, row)) {
       if (takes_releases) adopt_hook(judging, key.substr(kHookRows.size(), kHookIdBytes), *hook);
+    } else if (auto quotas = row_under<protocol::Quotas>(kQuotasKey, 0, row)) {
+      for (protocol::Quota& quota : *quotas->mutable_quotas())
+        quota.set_version(judging.context.entry);
+      if (takes_releases) judging.rows.put(key, *quotas);
     } else if (key.starts_with(kAdmissionRows)) {
       // One that was founded apart may be a drill's.
       const std::string address = key.substr(kAdmissionRows.size());

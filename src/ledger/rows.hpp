@@ -8,11 +8,12 @@
 // The keys of the ledger's table. Each is one of these prefixes, and then raw bytes.
 namespace tickrec::ledger {
 
-constexpr BytesView kClusterRows = "c/";        // The next four. Every server follows them.
+constexpr BytesView kClusterRows = "c/";        // The next five. Every server follows them.
 constexpr BytesView kAdmissionRows = "c/a/";    // A server's address: AdmissionRow.
 constexpr BytesView kMemberRows = "c/m/";       // A recorder's id: MemberRow.
 constexpr BytesView kTokenRows = "c/t/";        // A token's id: RevocationRow.
 constexpr BytesView kCertificateRows = "c/c/";  // A certificate's digest: RevocationRow.
+constexpr BytesView kQuotasKey = "c/q/";        // protocol::Quotas.
 constexpr BytesView kMarkRows = "m/";           // A mark's id: MarkRow.
 constexpr BytesView kEditRows = "e/";           // A mark's id, and the edit's rank: EditRow.
 constexpr BytesView kBinRows = "b/";            // A mark's id: BinRow.

@@ -69,10 +69,13 @@ void Caller::require(Roles roles, std::string_view action) const {
 }
 
 void Caller::require_writer_of(const SessionId& session, Roles others) const {
-  if (others.has(role)) return;
-  if (session == session_id_from(session.bytes().substr(0, kSessionNonceBytes), name)) return;
+  if (others.has(role) || is_writer_of(name, session)) return;
   fail(Cause::kDenied, "'{}' may not write session {}, which is another's", printable(name),
        session);
+}
+
+bool is_writer_of(std::string_view name, const SessionId& session) {
+  return session == session_id_from(session.bytes().substr(0, kSessionNonceBytes), name);
 }
 
 SessionId session_id_from(Bytes nonce, std::string_view writer_name) {

@@ -64,6 +64,7 @@ struct Caller {
 SessionId new_session_id(std::string_view writer_name, os::Random& random);
 // The same, with these ten bytes for its start.
 SessionId session_id_from(Bytes nonce, std::string_view writer_name);
+bool is_writer_of(std::string_view name, const SessionId& session);
 
 constexpr size_t kTokenIdBytes = 8;
 // No server has a list of tokens, so people are given the id with four check digits. They cover the

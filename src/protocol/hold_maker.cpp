@@ -262,7 +262,8 @@ class Round {
       candidate.state = State::kFull;
       full_held_bytes_ += reply.held_bytes();
       full_share_bytes_ += reply.share_bytes();
-      if (!reply.why_full().empty())
+      if (reply.over_quota()) over_quota_ = reply.why_full();
+      if (!reply.why_full().empty() && !reply.over_quota())
         full_disk_ = fmt::format(" (at {}, {})", address, reply.why_full());
     } else if (reply.answer() == Keep::Reply::MISSING) {
       for (const Bytes& id : reply.missing()) result_.gone.emplace(id);
@@ -378,7 +379,8 @@ class Round {
   // After disks are emptied or added, a few recorders are full and the rest are being filled. Only
   // when that is over is it known whether there is room.
   bool is_full_until_repair_is_done() const {
-    return order_.up_to_percent == 0 && any_full() && settling_ && shares_are_under(kFullPercent);
+    return order_.up_to_percent == 0 && any_full() && over_quota_.empty() && settling_ &&
+           shares_are_under(kFullPercent);
   }
 
   bool refusers_have_room() const {
@@ -430,6 +432,10 @@ class Round {
                                 "`tickrec status`",
                                 last_error_));
     }
+    if (suffice_but_for_shares() && !over_quota_.empty()) {
+      result_.over_quota = true;
+      return decide(Answer::kShareFull, over_quota_);
+    }
     if (suffice_but_for_shares() && is_room_uneven()) {
       result_.only_uneven = true;
       return decide(
@@ -478,7 +484,8 @@ class Round {
   uint64_t full_held_bytes_ = 0;
   uint64_t full_share_bytes_ = 0;
   std::string last_error_ = "no others were found";
-  std::string full_disk_;  // In words, if one was the reason for a refusal.
+  std::string full_disk_;   // In words, if one was the reason for a refusal.
+  std::string over_quota_;  // The same.
   std::string denial_;
   std::set<std::string> denied_by_;  // Machines.
   HoldResult result_;

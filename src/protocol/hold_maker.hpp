@@ -83,6 +83,7 @@ struct HoldResult {
   bool only_past_limit = false;
   // Of kShareFull: the shares would not be called full, but their room is on too few machines.
   bool only_uneven = false;
+  bool over_quota = false;  // Of kShareFull: the room that is left is for other teams (rule 52).
 
   bool held() const { return answer == Answer::kHeld; }
   // Throws `problem` unless held: as kUnavailable if unreachable, as kDenied if denied, and

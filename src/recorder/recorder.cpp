@@ -261,6 +261,7 @@ class Recorder::Service {
                    options_.tombstone_recency);
     store_->reclaimer.set_start_share(options_.start_share);
     co_await store_->open();
+    store_->teams.expect(options_.first_team);
     Member::Others others{[this] { return directory_->others(); },
                           [this] { return directory_->staying(); },
                           [this] {
@@ -394,6 +395,7 @@ class Recorder::Service {
     if (directory_->needs_admission(request))
       co_await directory_->stream_limit().admit(SessionId(request.session().id()));
     receive(request);
+    meet_team_of(caller);
     directory_->note_stream(request);
     remaker_->note_stream(request);
     const SessionId session(request.session().id());
@@ -431,6 +433,7 @@ class Recorder::Service {
     if (!member_->is_in_touch()) co_await member_->require_in_touch();
     if (member_->admission().is_needed()) co_await member_->admission().settle();
     receive(request);
+    meet_team_of(caller);
     const SessionId session(request.hold().session().id());
     const bool borrow = request.borrow();
     const bool has_diverged =
@@ -485,6 +488,10 @@ class Recorder::Service {
         co_await remaker_->answer(std::move(caller), std::move(request));
     if (time_to_get_ready > os::Duration()) awaited_.note_for(time_to_get_ready);
     co_return reply;
+  }
+
+  void meet_team_of(const Caller& caller) {
+    if (caller.role == protocol::Role::kRoom) store_->meet_team(caller.name, true);
   }
 
   // What is already in memory would otherwise be confirmed without a look at the disk.

@@ -23,13 +23,15 @@ void tell_of_verification(Answer& saved, bool build_has_diverged) {
 
 const char* word_for(const HoldResult& refusal) {
   if (refusal.only_past_limit) return "flooding";
+  if (refusal.over_quota) return "over_quota";
   if (refusal.only_uneven) return "shares_uneven";
   if (refusal.answer == HoldResult::Answer::kShareFull) return "share_full";
   return refusal.answer == HoldResult::Answer::kDenied ? "denied" : "released";
 }
 
 std::string text_for(const SpooledMark& mark, const HoldResult& refusal) {
-  if (refusal.answer != HoldResult::Answer::kShareFull || mark.share_percent() == 0)
+  if (refusal.answer != HoldResult::Answer::kShareFull || mark.share_percent() == 0 ||
+      refusal.over_quota)
     return refusal.problem;
   return fmt::format(
       "you have pressed very often, and on many recorders the share of storage for marks is "

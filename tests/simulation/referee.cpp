@@ -77,7 +77,7 @@ void Referee::on_refusal(const FakeRoom& room, const shared_memory::Press& press
   ++refusals;
   reach("refused: " + answer.reason);
   if (answer.reason != "share_full" && answer.reason != "shares_uneven" &&
-      answer.reason != "flooding") {
+      answer.reason != "flooding" && answer.reason != "over_quota") {
     return require(!room.unbroken({press.step - kWindowSteps, press.step}),
                    "a press at step {} of {} was refused: {}", press.step, room.start().session,
                    answer.text);

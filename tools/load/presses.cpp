@@ -79,7 +79,7 @@ os::Task<> Presses::make(PlannedPress press) {
   if (!record.answer) co_return run_.findings.fault(tally, "unanswered", where);
   const std::string reason = record.answer->at("refused");
   run_.findings.fault(tally, "refused." + reason, where + ": " + record.answer->value("text", ""));
-  if (reason == "share_full" || reason == "shares_uneven")
+  if (reason == "share_full" || reason == "shares_uneven" || reason == "over_quota")
     co_await meter_.check_share_full(where + ", " + reason);
 }
 

@@ -1,6 +1,7 @@
 #include "base/limits.hpp"
 #include "gateway/api/body.hpp"
 #include "gateway/api/mark_filter.hpp"
+#include "gateway/api/quota_json.hpp"
 #include "gateway/api/routes.hpp"
 #include "os/offload.hpp"
 
@@ -193,6 +194,29 @@ Answer drain(Backend backend, Request request) {
   co_return reply(to_json(co_await backend.gateway.ask(request.caller, order)));
 }
 
+Answer get_quotas(Backend backend, Request request) {
+  const ListQuotas question;
+  co_return reply(to_json(co_await backend.gateway.ask(request.caller, question)));
+}
+
+template <bool resets>
+Answer set_quota(Backend backend, Request request) {
+  Body body(request);
+  SetQuota order;
+  Quota& quota = *order.mutable_quota();
+  quota.set_team(request.wildcards[0]);
+  if constexpr (!resets) {
+    if (const auto weight = body.take<uint64_t>("weight"))
+      quota.set_weight(std::min<uint64_t>(*weight, UINT32_MAX));
+    if (const auto percent = body.take<uint64_t>("cap_percent"))
+      quota.set_cap_percent(std::min<uint64_t>(*percent, UINT32_MAX));
+  }
+  take_version_and_id(body, order);
+  if (!resets && !quota.has_weight() && !quota.has_cap_percent())
+    fail(Cause::kInvalid, "give 'weight', 'cap_percent' or both");
+  co_return reply(to_json(quota, co_await backend.gateway.ask(request.caller, order)));
+}
+
 Answer revoke(Backend backend, Request request) {
   RevokeToken order;
   order.set_token_id(request.wildcards[0]);
@@ -226,6 +250,9 @@ void add_catalogue_routes(http::Site& site, const Backend& backend) {
   add("PUT", "recorders/*/drain", kOperators, drain<Drain::START>);
   add("DELETE", "recorders/*/drain", kOperators, drain<Drain::STOP>);
   add("PUT", "recorders/*/lost", kOperators, drain<Drain::LOST>);
+  add("GET", "quotas", kReaders, get_quotas);
+  add("PUT", "quotas/*", kOperators, set_quota<false>);
+  add("DELETE", "quotas/*", kOperators, set_quota<true>);
   add("DELETE", "tokens/*", kOperators, revoke);
 }
 

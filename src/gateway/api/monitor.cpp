@@ -3,6 +3,7 @@
 #include "format/press_counts.hpp"
 #include "gateway/api/json.hpp"
 #include "gateway/api/routes.hpp"
+#include "gateway/changes/quotas.hpp"
 #include "http/usage_metrics.hpp"
 
 namespace tickrec::api {
@@ -74,6 +75,8 @@ void measure(const gateway::Gateway& gateway, http::Metrics& metrics) {
   measure_presses(metrics, gateway.index().sessions().presses());
   measure_rooms(metrics, status);
   measure_hooks(metrics, gateway.index());
+  for (const auto& [name, team] : gateway::usage_of_teams(gateway.index().fleet()))
+    http::measure_team(metrics, team);
   for (const protocol::RecorderStatus& recorder : status.recorders()) {
     const http::Metrics::Labels labels{{"recorder", to_hex(recorder.recorder().id())},
                                        {"machine", recorder.recorder().machine()}};

@@ -90,6 +90,7 @@ std::shared_ptr<Watches::Watcher> Watches::renew(const Watch& request) {
     tell(added, member_key(recorder));
     tell_all_under(added, kTokenRows);
     tell_all_under(added, kCertificateRows);
+    tell(added, Bytes(kQuotasKey));
   }
   std::shared_ptr<Watcher> watcher = watchers_.at(recorder);
   // A late first call may have started a watch again that had ended.
@@ -125,7 +126,8 @@ void Watches::note(const Entry& chosen) {
     if (key.starts_with(kMemberRows)) {
       if (const auto own = watchers_.find(member_in(key)); own != watchers_.end())
         tell(*own->second, key);
-    } else if (key.starts_with(kTokenRows) || key.starts_with(kCertificateRows)) {
+    } else if (key.starts_with(kTokenRows) || key.starts_with(kCertificateRows) ||
+               key == kQuotasKey) {
       for (const auto& [recorder, watcher] : watchers_) tell(*watcher, key);
     } else if (key.starts_with(kBinRows) || (ends_holds && row.has_value())) {
       tell_holders(mark_in(key), key);

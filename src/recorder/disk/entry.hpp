@@ -25,6 +25,7 @@ enum class EntryKind : uint8_t {
   kReceipt = 9,
   kNeighbours = 10,
   kTombstonePage = 11,
+  kTeams = 12,
 };
 
 constexpr uint32_t kEntryHeaderBytes = 24;

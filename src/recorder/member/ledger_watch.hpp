@@ -16,7 +16,7 @@ namespace tickrec::recorder {
 class LedgerWatch {
  public:
   struct Owner {
-    // Of a revocation, or the recorder's own member row.
+    // Of a revocation, the quotas, or the recorder's own member row.
     std::function<void(const protocol::LedgerRow&, uint64_t entry)> on_cluster_row;
     // From a keeper that hears its leader.
     std::function<void(const protocol::LedgerClock&)> on_clock;

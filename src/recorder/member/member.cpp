@@ -290,6 +290,8 @@ os::Task<> Member::enrol(ledger::Enrol news) {
 void Member::take_cluster_row(const protocol::LedgerRow& row, uint64_t entry) {
   const Bytes& key = row.key();
   if (key == ledger::member_key(RecorderId(self_.id()))) take_own_row(ledger::value_of(row), entry);
+  if (key == ledger::kQuotasKey)
+    store_.set_quotas(ledger::parse_row<protocol::Quotas>(row.value()));
   if (!row.has_value()) return;
   if (key.starts_with(ledger::kTokenRows))
     revocations_->revoke(key.substr(ledger::kTokenRows.size()));

@@ -176,6 +176,7 @@ os::Task<uint64_t> Repairer::copy_from_packs(HoldId id, const protocol::CopyHold
 Keep Repairer::repair_of(format::Hold hold, const protocol::CopyHolds& order) const {
   Keep request;
   request.set_repair(true);
+  request.set_team(store_.teams.name_of(store_.teams.of(SessionId(hold.session().id()))));
   request.set_up_to_percent(order.up_to_percent());
   request.set_may_prove_spare(order.may_prove_spare());
   request.set_yields(store_.holds.is_binned(MarkId(hold.mark().id())) && !order.is_last_copy());

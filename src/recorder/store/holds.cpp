@@ -94,12 +94,13 @@ Bytes Receipt::encode() const {
   return payload;
 }
 
-Copy::Copy(const format::Hold& hold, const SharedLists& lists, ObjectTable& objects)
+Copy::Copy(const format::Hold& hold, const SharedLists& lists, ObjectTable& objects,
+           TeamNumber team)
     : id(hold.id()),
       mark(hold.mark().id()),
       session(hold.session().id()),
       purpose(hold.purpose()),
-      pins(objects, hold, pins_of(lists)),
+      pins(objects, hold, pins_of(lists), team),
       record(hold, lists, objects),
       summary(summarise(hold)) {
   receipt.content.hold = id;
@@ -197,9 +198,28 @@ void Holds::review_receipt(Copy& copy) {
 
 void Holds::review_share(Copy& copy) {
   const bool outside = copy.is_set_outside_share || bin_.contains(copy.mark);
-  if (copy.pins.is_outside_share()) outside_record_bytes_ -= copy.record_footprint();
-  if (outside) outside_record_bytes_ += copy.record_footprint();
+  count_record(copy, -1);
   copy.pins.set_outside_share(outside);
+  count_record(copy, 1);
+}
+
+void Holds::count_record(const Copy& copy, int sign) {
+  const int64_t bytes = sign * static_cast<int64_t>(copy.record_footprint());
+  record_bytes_ += bytes;
+  if (copy.pins.is_outside_share()) {
+    outside_record_bytes_ += bytes;
+  } else {
+    objects_.charge(copy.pins.team(), bytes);
+  }
+}
+
+void Holds::assign_to(TeamNumber team) {
+  for (auto& [id, copy] : copies_) {
+    if (copy.pins.team() != TeamNumber() || !teams_.has_written(team, copy.session)) continue;
+    count_record(copy, -1);
+    copy.pins.set_team(team);
+    count_record(copy, 1);
+  }
 }
 
 void Holds::end(Copy& copy) {
@@ -216,8 +236,7 @@ void Holds::end(Copy& copy) {
   reserved_.erase(id);
   damaged_.erase(id);
   if (!by_mark_.contains(copy.mark)) bin_.erase(copy.mark);
-  record_bytes_ -= copy.record_footprint();
-  if (copy.pins.is_outside_share()) outside_record_bytes_ -= copy.record_footprint();
+  count_record(copy, -1);
   copies_.erase(id);
 }
 
@@ -234,10 +253,14 @@ void Holds::drop(Copy& copy) {
   end(copy);
 }
 
-bool Holds::drop_an_unshared() {
-  if (unshared_.empty()) return false;
-  drop(copies_.at(unshared_.begin()->second));
-  return true;
+bool Holds::drop_an_unshared(std::optional<TeamNumber> team) {
+  for (const auto& [arrived, id] : unshared_) {
+    Copy& copy = copies_.at(id);
+    if (team && copy.pins.team() != *team) continue;
+    drop(copy);
+    return true;
+  }
+  return false;
 }
 
 void Holds::drop_useless_splits() {
@@ -382,13 +405,14 @@ void Holds::require_same_session(const format::Hold& hold) const {
 }
 
 Copy& Holds::add(const format::Hold& hold, const SharedLists& lists) {
-  Copy& copy = copies_.try_emplace(HoldId(hold.id()), hold, lists, objects_).first->second;
+  const TeamNumber team = teams_.of(SessionId(hold.session().id()));
+  Copy& copy = copies_.try_emplace(HoldId(hold.id()), hold, lists, objects_, team).first->second;
   copy.arrived = loop_.now();
   by_mark_[copy.mark].insert(copy.id);
   if (copy.is_unshared()) unshared_.emplace(copy.arrived, copy.id);
   if (!copy.is_a_stripe()) by_session_[copy.session].insert(copy.id);
   reserved_.insert(copy.id);
-  record_bytes_ += copy.record_footprint();
+  count_record(copy, 1);
   review_share(copy);
   return copy;
 }

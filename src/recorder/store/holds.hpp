@@ -8,6 +8,7 @@
 
 #include "recorder/store/changes.hpp"
 #include "recorder/store/piece_lists.hpp"
+#include "recorder/store/teams.hpp"
 
 namespace tickrec::recorder {
 
@@ -60,7 +61,7 @@ struct Copy {
     kDamaged,  // It was held, and has lost an object. What it still has stays pinned.
   };
 
-  Copy(const format::Hold& hold, const SharedLists& lists, ObjectTable& objects);
+  Copy(const format::Hold& hold, const SharedLists& lists, ObjectTable& objects, TeamNumber team);
   format::Hold hold() const { return record.hold(); }
   bool reserved() const { return state == State::kReserved; }
   // As far as is known, without a look at the disk.
@@ -103,8 +104,13 @@ struct Copy {
 // ids.
 class Holds {
  public:
-  Holds(os::Loop& loop, Volume& volume, ObjectTable& objects, Changes& changes)
-      : loop_(loop), volume_(volume), objects_(objects), changes_(changes), progressed_(loop) {}
+  Holds(os::Loop& loop, Volume& volume, ObjectTable& objects, const Teams& teams, Changes& changes)
+      : loop_(loop),
+        volume_(volume),
+        objects_(objects),
+        teams_(teams),
+        changes_(changes),
+        progressed_(loop) {}
 
   // Finds the copy or reserves one, renews its reservation, and cancels its leaving. `payload` is
   // the serialised `hold`, which must be valid.
@@ -117,12 +123,14 @@ class Holds {
   // The same for all the copies of a mark, later ones too (rule 28). `version` is the release's.
   void put_in_bin(const MarkId& mark, uint64_t version);
   void take_from_bin(const MarkId& mark);
+  // Charges a team that has just become known for the copies of its sessions.
+  void assign_to(TeamNumber team);
   // For a copy that a tombstone covers.
   void end(Copy& copy);
   // For a spare copy or a reservation. It is erased on disk too, so that no restart brings it back.
   void drop(Copy& copy);
-  // Drops the oldest, if there is any.
-  bool drop_an_unshared();
+  // Drops the oldest, if there is any: of that team, or else of any.
+  bool drop_an_unshared(std::optional<TeamNumber> team = {});
   void expire();
   // Brings a copy's state into line with its objects.
   void review(Copy& copy);
@@ -172,6 +180,8 @@ class Holds {
   void require_same_session(const format::Hold& hold) const;
   Copy& add(const format::Hold& hold, const SharedLists& lists);
   void drop_useless_splits();
+  // Adds its record to the totals, or with -1 takes it out of them.
+  void count_record(const Copy& copy, int sign);
   void review_share(Copy& copy);
   void review_bin(const MarkId& mark);
   void review_receipt(Copy& copy);
@@ -180,6 +190,7 @@ class Holds {
   os::Loop& loop_;
   Volume& volume_;
   ObjectTable& objects_;
+  const Teams& teams_;
   Changes& changes_;
   std::unordered_map<HoldId, Copy> copies_;
   std::map<MarkId, std::set<HoldId>> by_mark_;

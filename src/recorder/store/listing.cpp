@@ -230,6 +230,7 @@ protocol::Usage describe_usage(const Store& store) {
   usage.mutable_archive()->set_bytes(store.tombstones.old_bytes());
   usage.mutable_archive()->set_lost_pages(store.tombstones.archive.lost_pages());
   usage.set_trouble(store.reclaimer.trouble());
+  store.teams.describe(store.share_bytes(), *usage.mutable_teams());
 
   auto& counters = *usage.mutable_counters();
   counters["binned_marks"] = store.holds.binned();

@@ -170,13 +170,15 @@ uint32_t ObjectTable::pins_within_share(const StoredObject& object) const {
   return object.held_pins - (outside == pins_outside_share_.end() ? 0 : outside->second);
 }
 
-void ObjectTable::change_held_pins(StoredObject& object, int all, int outside_share) {
+void ObjectTable::change_held_pins(StoredObject& object, int all, int outside_share,
+                                   TeamNumber team) {
   // Most of a hold's objects are in other holds too, and then no total changes.
   if (outside_share == 0 && object.held_pins > 1 && pins_within_share(object) > 1) {
     object.held_pins += all;
     return;
   }
   count(object, -1);
+  if (pins_within_share(object) == 0) object.team = team;
   object.held_pins += all;
   if (outside_share != 0) {
     uint32_t& pins = pins_outside_share_[&object];
@@ -189,7 +191,22 @@ void ObjectTable::change_held_pins(StoredObject& object, int all, int outside_sh
 void ObjectTable::count(const StoredObject& object, int sign) {
   if (object.held_pins == 0) return;
   held_bytes_ += sign * object.footprint();
-  if (pins_within_share(object) == 0) outside_share_bytes_ += sign * object.footprint();
+  if (pins_within_share(object) == 0) {
+    outside_share_bytes_ += sign * object.footprint();
+  } else {
+    charge(object.team, sign * static_cast<int64_t>(object.footprint()));
+  }
+}
+
+uint64_t ObjectTable::bytes_of(TeamNumber team) const {
+  const auto index = static_cast<size_t>(team);
+  return index < team_bytes_.size() ? team_bytes_[index] : 0;
+}
+
+void ObjectTable::charge(TeamNumber team, int64_t bytes) {
+  const auto index = static_cast<size_t>(team);
+  if (index >= team_bytes_.size()) team_bytes_.resize(index + 1);
+  team_bytes_[index] += bytes;
 }
 
 Pins::Pins(ObjectTable& table, const Piece& piece)
@@ -206,8 +223,9 @@ Pins::Pins(ObjectTable& table, std::span<const Piece> pieces)
   finish(numbers);
 }
 
-Pins::Pins(ObjectTable& table, const format::Hold& hold, std::span<const Pins* const> listed)
-    : table_(table), strength_(Strength::kHeld) {
+Pins::Pins(ObjectTable& table, const format::Hold& hold, std::span<const Pins* const> listed,
+           TeamNumber team)
+    : table_(table), strength_(Strength::kHeld), team_(team) {
   std::vector<ObjectNumber> numbers;
   for (const Pins* pins : listed) {
     for (const ObjectNumber number : pins->numbers()) add(number, numbers);
@@ -217,7 +235,10 @@ Pins::Pins(ObjectTable& table, const format::Hold& hold, std::span<const Pins* c
 }
 
 Pins::Pins(Pins&& other) noexcept
-    : table_(other.table_), count_(std::exchange(other.count_, 0)), strength_(other.strength_) {
+    : table_(other.table_),
+      count_(std::exchange(other.count_, 0)),
+      strength_(other.strength_),
+      team_(other.team_) {
   if (count_ <= kFew) {
     few_ = other.few_;
   } else {
@@ -229,7 +250,7 @@ Pins::~Pins() {
   for (const ObjectNumber number : numbers()) {
     StoredObject& object = table_.change(number);
     if (strength_ != Strength::kEvictable)
-      table_.change_held_pins(object, -1, is_outside_share() ? -1 : 0);
+      table_.change_held_pins(object, -1, is_outside_share() ? -1 : 0, team_);
     if (--object.pins == 0) table_.erase(number);
   }
   if (count_ > kFew) delete[] many_;
@@ -240,7 +261,18 @@ void Pins::set_outside_share(bool outside) {
   if (outside == is_outside_share()) return;
   strength_ = outside ? Strength::kHeldOutsideShare : Strength::kHeld;
   for (const ObjectNumber number : numbers())
-    table_.change_held_pins(table_.change(number), 0, outside ? 1 : -1);
+    table_.change_held_pins(table_.change(number), 0, outside ? 1 : -1, team_);
+}
+
+void Pins::set_team(TeamNumber team) {
+  for (const ObjectNumber number : numbers()) {
+    StoredObject& object = table_.change(number);
+    if (object.team != team_) continue;
+    table_.count(object, -1);
+    object.team = team;
+    table_.count(object, 1);
+  }
+  team_ = team;
 }
 
 void Pins::finish(const std::vector<ObjectNumber>& numbers) {
@@ -254,7 +286,7 @@ bool Pins::add(ObjectNumber number, std::vector<ObjectNumber>& numbers) {
   StoredObject& object = table_.change(number);
   if (std::exchange(object.being_pinned, true)) return false;
   ++object.pins;
-  if (strength_ == Strength::kHeld) table_.change_held_pins(object, 1, 0);
+  if (strength_ == Strength::kHeld) table_.change_held_pins(object, 1, 0, team_);
   numbers.push_back(number);
   return true;
 }

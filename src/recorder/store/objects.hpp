@@ -13,6 +13,9 @@
 
 namespace tickrec::recorder {
 
+// Names a team for as long as the recorder runs. The marks of no known team have the first.
+enum class TeamNumber : uint16_t {};
+
 // An object that something here names. It is not placed() until it arrives, or once it is lost.
 // These are much of a recorder's memory, so each byte here counts.
 struct StoredObject : Resident {
@@ -24,6 +27,7 @@ struct StoredObject : Resident {
   uint32_t pins = 0;
   uint32_t held_pins = 0;
   ObjectId id;
+  TeamNumber team{};  // Of the first hold within the share that named it.
 
   // What it takes on disk.
   uint64_t footprint() const;
@@ -68,6 +72,9 @@ class ObjectTable {
   // Of those of them that no hold within the share names.
   uint64_t outside_share_bytes() const { return outside_share_bytes_; }
   uint32_t pins_within_share(const StoredObject& object) const;
+  // What a team has within the share: its objects, and whatever else was charged to it.
+  uint64_t bytes_of(TeamNumber team) const;
+  void charge(TeamNumber team, int64_t bytes);
 
  private:
   friend class Pins;
@@ -88,7 +95,7 @@ class ObjectTable {
   ObjectNumber find_or_add(const ObjectId& id);
   void erase(ObjectNumber number);
   void set_content_bytes(StoredObject& object, uint64_t bytes);
-  void change_held_pins(StoredObject& object, int all, int outside_share);
+  void change_held_pins(StoredObject& object, int all, int outside_share, TeamNumber team);
   // Adds it to the totals, or with -1 takes it out of them.
   void count(const StoredObject& object, int sign);
 
@@ -98,6 +105,7 @@ class ObjectTable {
   boost::unordered_flat_set<ObjectNumber, ById, ById> numbers_{0, ById{this}, ById{this}};
   uint64_t held_bytes_ = 0;
   uint64_t outside_share_bytes_ = 0;
+  std::vector<uint64_t> team_bytes_;
   // Of each object's `held_pins`. Most objects have none, so it is not in StoredObject.
   boost::unordered_flat_map<const StoredObject*, uint32_t> pins_outside_share_;
 };
@@ -109,12 +117,16 @@ class Pins {
   Pins(ObjectTable& table, const format::Piece& piece);
   Pins(ObjectTable& table, std::span<const format::Piece> pieces);
   // With all that `listed` pin.
-  Pins(ObjectTable& table, const format::Hold& hold, std::span<const Pins* const> listed);
+  Pins(ObjectTable& table, const format::Hold& hold, std::span<const Pins* const> listed,
+       TeamNumber team);
   Pins(Pins&& other) noexcept;
   ~Pins();
 
   // Of a hold's.
   void set_outside_share(bool outside);
+  // Of a hold's, once its team is known.
+  void set_team(TeamNumber team);
+  TeamNumber team() const { return team_; }
   bool is_outside_share() const { return strength_ == Strength::kHeldOutsideShare; }
 
   bool present() const;
@@ -151,6 +163,7 @@ class Pins {
   };
   uint32_t count_ = 0;
   Strength strength_;
+  TeamNumber team_{};
 };
 
 }  // namespace tickrec::recorder

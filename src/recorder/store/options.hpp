@@ -46,6 +46,8 @@ struct RecorderOptions {
   uint64_t budget_bytes = 0;
   double mark_share = 0.5;
   double start_share = 1;  // Of what marks leave of their share, for marked sessions' starts.
+  // A room's token that the cluster has, even if no room has used it here. May be empty.
+  std::string first_team;
   unsigned copies = 3;
   os::Duration tombstone_recency = protocol::kTombstoneRecency;  // As the gateways'. For tests.
   // Up to this many recorders, a look-up asks them all, and no registrars are needed.

@@ -160,6 +160,9 @@ os::Task<> recover(Store& store) {
   co_await store.volume.load(visit);
   store.tombstones.archive.open();
 
+  take_each(records, EntryKind::kTeams,
+            [&](FoundRecord& record) { store.teams.adopt(record.place, record.payload); });
+  store.teams.finish_adopting();
   adopt_history(store.history, records);
   adopt_tombstones(store.tombstones, records);
   std::vector<ObjectId> named = lists_named_in(records[EntryKind::kHold], store.tombstones);

@@ -67,6 +67,7 @@ struct Store::Attempt {
   bool awaits_purge = false;
   bool bin_is_in_the_way = false;
   bool disk_is_full = false;
+  std::string why_over_quota;
   uint64_t archive_generation = 0;  // The one that was consulted.
 };
 
@@ -77,7 +78,8 @@ Store::Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, doub
       lists(objects),
       history(host.loop, volume, objects, changes),
       tombstones(host, folder, volume, changes),
-      holds(host.loop, volume, objects, changes),
+      teams(host.loop, volume, objects),
+      holds(host.loop, volume, objects, teams, changes),
       neighbours(host.loop, volume),
       reclaimer(host.loop, volume, history, holds, changes, [this] { return share_bytes(); }),
       loop_(host.loop),
@@ -246,6 +248,7 @@ std::vector<format::Object> Store::unwritten(const SharedLists& named) const {
 
 os::Task<Keep::Reply> Store::keep(Keep request) {
   note_room();
+  if (request.repair() && !request.team().empty()) meet_team(request.team(), false);
   Attempt attempt;
   if (!take_hold(request, attempt)) {
     Keep::Reply reply;
@@ -285,10 +288,26 @@ os::Task<Keep::Reply> Store::keep(Keep request) {
           "status'");
       reply.set_awaits_purge(attempt.awaits_purge);
     }
+    if (!attempt.why_over_quota.empty()) {
+      reply.set_over_quota(true);
+      reply.set_why_full(attempt.why_over_quota);
+    }
     if (attempt.disk_is_full) reply.set_why_full(volume.why_full());
     co_return reply;
   }
   fail(Cause::kUnavailable, "the recorder's disk is not keeping what it is given; try another");
+}
+
+void Store::meet_team(const std::string& name, bool is_recording) {
+  if (const std::optional<TeamNumber> added = teams.meet(name, is_recording))
+    holds.assign_to(*added);
+}
+
+void Store::set_quotas(const protocol::Quotas& quotas) {
+  for (const protocol::Quota& quota : quotas.quotas()) {
+    if (!protocol::is_default(quota)) meet_team(quota.team(), false);
+  }
+  teams.set_quotas(quotas);
 }
 
 // A disk that shrinks leaves marks the room that they had, or a release would free none of it.
@@ -413,10 +432,12 @@ os::Task<> Store::consult_archive(Attempt& attempt) {
 }
 
 uint64_t Store::most_held_bytes(const Keep& request, const Attempt& attempt) const {
+  uint64_t kept_bytes = kept_for_shortcuts(attempt.hold, attempt.lists, share_bytes());
+  // A team's first marks are worth more than another's last shortcuts.
+  if (teams.is_newcomer(teams.of(SessionId(attempt.hold.session().id())), kept_bytes))
+    kept_bytes = 0;
   const uint64_t most =
-      request.repair()
-          ? volume.capacity().repair_share()
-          : share_bytes() - kept_for_shortcuts(attempt.hold, attempt.lists, share_bytes());
+      request.repair() ? volume.capacity().repair_share() : share_bytes() - kept_bytes;
   if (request.up_to_percent() == 0) return most;
   return std::min(most, share_bytes() / 100 * std::min(request.up_to_percent(), 100U));
 }
@@ -428,6 +449,7 @@ std::optional<Store::Progress> Store::admit(Copy& copy, Attempt& attempt) {
          holds.drop_an_unshared())
     continue;
   const bool fits = holds.held_bytes() <= attempt.most_held_bytes;
+  if (fits && !attempt.repair && is_over_quota(copy, attempt)) return refuse(copy);
   if (!attempt.repair && !copy.follows_up() && copy.sums.bytes <= attempt.most_held_bytes) {
     // Its maker waits a moment for a gateway to make room.
     if (!fits && copy.sums.bytes > largest_window_.get()) changes.hurry();
@@ -442,6 +464,26 @@ std::optional<Store::Progress> Store::admit(Copy& copy, Attempt& attempt) {
   if (holds.all_held_bytes() <= most_bytes) return std::nullopt;
   const uint64_t lacking_bytes = holds.all_held_bytes() - most_bytes;
   return take_from_bin(copy, attempt, lacking_bytes, lacking_bytes);
+}
+
+// Rule 52. Split points give way, as they do for the share, and nothing else does.
+bool Store::is_over_quota(const Copy& copy, Attempt& attempt) {
+  if (copy.pins.is_outside_share()) return false;
+  for (bool has_dropped = true; has_dropped;) {
+    const Teams::Claim claim{.team = copy.pins.team(),
+                             .follows_up = copy.follows_up(),
+                             .own_bytes = [&copy] { return copy.own_bytes(); },
+                             .held_bytes = holds.held_bytes(),
+                             .share_bytes = share_bytes(),
+                             .window_bytes = largest_window_.get()};
+    attempt.why_over_quota = teams.why_over_quota(claim);
+    if (attempt.why_over_quota.empty()) return false;
+    has_dropped =
+        !copy.is_unshared() &&
+        holds.drop_an_unshared(teams.is_over_cap(claim) ? std::optional(claim.team) : std::nullopt);
+  }
+  if (!copy.follows_up()) teams.note_refusal(copy.pins.team());
+  return true;
 }
 
 // Rule 28. A new hold may have about its own size purged. What that does not give, and all that a

@@ -32,6 +32,9 @@ class Store {
   // As protocol::Store::Reply::synced.
   os::Task<uint32_t> count_synced(SessionId id, std::vector<format::Piece> pieces, bool waits);
   os::Task<protocol::Keep::Reply> keep(protocol::Keep request);
+  // `name` is that of a room's token. It `is_recording` here, unless a repair has named it.
+  void meet_team(const std::string& name, bool is_recording);
+  void set_quotas(const protocol::Quotas& quotas);
   // As in Keep.Reply. Only gateways order copies, so none is on its way while they are all down.
   bool is_settling(bool gateways_are_down) const;
   os::Task<> append(protocol::Append request);
@@ -81,6 +84,7 @@ class Store {
   PieceLists lists;
   History history;
   Tombstones tombstones;
+  Teams teams;
   Holds holds;
   Neighbours neighbours;
   Reclaimer reclaimer;
@@ -106,6 +110,7 @@ class Store {
   uint64_t most_held_bytes(const protocol::Keep& request, const Attempt& attempt) const;
   // Nothing, if the copy fits.
   std::optional<Progress> admit(Copy& copy, Attempt& attempt);
+  bool is_over_quota(const Copy& copy, Attempt& attempt);
   Progress take_from_bin(Copy& copy, Attempt& attempt, uint64_t lacking_bytes,
                          uint64_t most_purged_bytes);
   bool may_purge_for(const Copy& copy) const;
