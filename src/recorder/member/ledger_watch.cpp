@@ -160,13 +160,14 @@ os::Task<> LedgerWatch::run() {
     const os::Time sent = time_with_sleep();
     auto routed = co_await os::attempt(route_.call(keeper, request, timeout));
     is_waiting_for_news_ = false;
-    if (routed && !*routed) continue;
-    const std::optional<Watch::Reply> reply = routed ? std::move(*routed) : std::nullopt;
-    if (reply) client_.learn(reply->known());
-    if (!reply || !reply->usable() || reply->known().keepers().lineage() != lineage_ ||
+    if (routed && !routed->has_reply() && routed->other_keeper().empty()) continue;
+    const Watch::Reply* const reply = routed && routed->has_reply() ? &routed->reply() : nullptr;
+    if (reply != nullptr) client_.learn(reply->known());
+    if (reply == nullptr || !reply->usable() || reply->known().keepers().lineage() != lineage_ ||
         client_.keepers().lineage() != lineage_) {
       keeper_.clear();
       ++keepers_passed_over_;
+      if (routed) turn_to(routed->other_keeper());
       co_await client_.moved().wait_for(backoff.next(host_.random));
       continue;
     }
@@ -196,6 +197,12 @@ os::Task<> LedgerWatch::seek_keeper_with_leader() {
   const ledger::FindLedger question;
   auto reply = co_await os::attempt(protocol::call(host_, other, question, ledger::kAnswerTime));
   if (reply && !reply->known().leader().empty()) keepers_passed_over_ = passed_over;
+}
+
+void LedgerWatch::turn_to(const os::Address& keeper) {
+  for (size_t passed_over = 0; passed_over < ledger::kMostKeepers; ++passed_over) {
+    if (!keeper.empty() && keeper_after(passed_over) == keeper) keepers_passed_over_ = passed_over;
+  }
 }
 
 // Each arc of the ring ranks the keepers in its own way, so few move when one keeper is replaced.

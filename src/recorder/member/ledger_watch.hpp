@@ -52,6 +52,7 @@ class LedgerWatch {
   os::Task<> run();
   void take_lease(const ledger::Watch::Reply& reply, os::Time sent);
   os::Task<> seek_keeper_with_leader();
+  void turn_to(const os::Address& keeper);  // If it is one.
   os::Address keeper_after(size_t passed_over) const;
   void start_anew(const os::Address& keeper);
   ledger::Watch next_request();

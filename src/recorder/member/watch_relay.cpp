@@ -17,6 +17,9 @@ constexpr os::Duration kTimeToReturn = 100ms;
 // A watch then waits for much less than its caller does.
 constexpr double kCallsPerSecond = 3;
 constexpr double kCallsInReserve = 4;
+constexpr double kCallsForAFailure = 2;  // Beside the call itself (rule 39).
+// With a keeper that is silent, or has no leader.
+constexpr os::Duration kPatience = 4s;
 
 }  // namespace
 
@@ -29,11 +32,12 @@ WatchRelay::WatchRelay(os::Host& host, const ledger::Client& client, std::functi
 
 os::Task<ledger::RelayWatch::Reply> WatchRelay::answer(ledger::RelayWatch request,
                                                        os::Time gives_up) {
-  const auto is_named = [&](const protocol::RecorderInfo& seat) {
-    return client_.address_of(seat) == request.keeper();
-  };
   ledger::RelayWatch::Reply reply;
-  if (std::ranges::none_of(client_.keepers().seats(), is_named)) co_return reply;
+  if (!is_a_keeper(request.keeper())) co_return reply;
+  if (is_paced_() && follow(request.keeper()) != request.keeper()) {
+    reply.set_other_keeper(followed_);
+    co_return reply;
+  }
 
   const os::Time now = host_.loop.now();
   if (next_tick_ <= now + kGatherTime) next_tick_ = now + ledger::kWatchPeriod;
@@ -47,6 +51,21 @@ os::Task<ledger::RelayWatch::Reply> WatchRelay::answer(ledger::RelayWatch reques
   co_await waiting->answered.wait_until(waiting->gives_up);
   if (waiting->outcome) *reply.mutable_reply() = std::move(**waiting->outcome);
   co_return reply;
+}
+
+// Watches that have failed go to the next keeper, each in its own time, and would soon be at all.
+const os::Address& WatchRelay::follow(const os::Address& keeper) {
+  if (keeper != followed_ && (host_.loop.now() >= follows_until_ || !is_a_keeper(followed_))) {
+    followed_ = keeper;
+    follows_until_ = host_.loop.now() + kPatience;
+  }
+  return followed_;
+}
+
+bool WatchRelay::is_a_keeper(const os::Address& address) const {
+  return std::ranges::any_of(client_.keepers().seats(), [&](const protocol::RecorderInfo& seat) {
+    return client_.address_of(seat) == address;
+  });
 }
 
 void WatchRelay::queue(const os::Address& keeper, std::shared_ptr<Waiting> waiting) {
@@ -77,6 +96,12 @@ os::Task<> WatchRelay::send(os::Address keeper, Batch batch) {
     deadline = std::max(deadline, waiting->gives_up);
   }
   auto many = co_await os::attempt(protocol::call(host_, keeper, request, deadline - sent));
+  const auto is_usable = [](const auto& part) { return part.reply().usable(); };
+  if (many && !many->known().leader().empty() && std::ranges::any_of(many->parts(), is_usable)) {
+    if (keeper == followed_) follows_until_ = host_.loop.now() + kPatience;
+  } else if (is_paced_()) {
+    calls_.spend(host_.loop.now(), kCallsForAFailure);
+  }
 
   for (size_t place = 0; place < batch.size(); ++place) {
     Waiting& waiting = *batch[place];

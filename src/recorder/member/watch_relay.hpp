@@ -15,7 +15,7 @@ namespace tickrec::recorder {
 class WatchRelay {
  public:
   // `client` must outlive it.
-  // While `is_paced`, it makes few calls a second, however many watches come.
+  // While `is_paced`, it makes few calls a second, all to one keeper, however many watches come.
   WatchRelay(os::Host& host, const ledger::Client& client, std::function<bool()> is_paced);
 
   // The reply is empty if the keeper is silent, or unknown here. It throws if that refuses.
@@ -34,6 +34,8 @@ class WatchRelay {
   };
   using Batch = std::vector<std::shared_ptr<Waiting>>;
 
+  const os::Address& follow(const os::Address& keeper);
+  bool is_a_keeper(const os::Address& address) const;
   void queue(const os::Address& keeper, std::shared_ptr<Waiting> waiting);
   void flush();
   os::Task<> send(os::Address keeper, Batch batch);
@@ -42,6 +44,8 @@ class WatchRelay {
   const ledger::Client& client_;
   const std::function<bool()> is_paced_;
   os::Allowance calls_;
+  os::Address followed_;
+  os::Time follows_until_;  // Each useful answer puts it off.
   os::Time next_tick_;  // All waits end together, so that the next watches come together.
   std::map<os::Address, Batch> unsent_;  // By their keepers.
   os::Time flush_due_ = os::kNever;

@@ -54,12 +54,14 @@ std::optional<os::Address> WatchRoute::choose_relay() {
   return last;
 }
 
-os::Task<std::optional<ledger::Watch::Reply>> WatchRoute::call(os::Address keeper,
-                                                               ledger::Watch watch,
-                                                               os::Duration timeout) {
+os::Task<ledger::RelayWatch::Reply> WatchRoute::call(os::Address keeper, ledger::Watch watch,
+                                                     os::Duration timeout) {
   const std::optional<os::Address> relay = choose_relay();
-  if (!relay || keeper == self_.address())
-    co_return co_await protocol::call(host_, keeper, watch, timeout);
+  if (!relay || keeper == self_.address()) {
+    ledger::RelayWatch::Reply direct;
+    *direct.mutable_reply() = co_await protocol::call(host_, keeper, watch, timeout);
+    co_return direct;
+  }
   ledger::RelayWatch request;
   request.set_keeper(std::move(keeper));
   *request.mutable_watch() = std::move(watch);
@@ -69,8 +71,8 @@ os::Task<std::optional<ledger::Watch::Reply>> WatchRoute::call(os::Address keepe
                                 : protocol::call(host_, *relay, request, timeout);
   auto relayed = co_await os::attempt(std::move(relaying));
   // If the relay does not hear the keeper, this recorder still may.
-  const bool is_answered = relayed && relayed->reply().has_known();
-  if (is_answered) co_return std::move(*relayed->mutable_reply());
+  if (relayed && (relayed->reply().has_known() || !relayed->other_keeper().empty()))
+    co_return std::move(*relayed);
   if (!relayed) shunned_[*relay] = host_.loop.now() + kShunTime;
   const size_t size = fleet_size_();
   if (size <= kLargestUnpaced || host_.random.below(size) < kMostGoingRound) {
@@ -78,7 +80,7 @@ os::Task<std::optional<ledger::Watch::Reply>> WatchRoute::call(os::Address keepe
   } else if (relayed) {
     fail(Cause::kUnavailable, "the keeper does not answer the relay");
   }
-  co_return std::nullopt;
+  co_return ledger::RelayWatch::Reply();
 }
 
 os::Task<ledger::RelayWatch::Reply> WatchRoute::answer(ledger::RelayWatch request,

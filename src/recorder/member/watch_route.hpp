@@ -23,9 +23,9 @@ class WatchRoute {
 
   // Those of one arc must choose their keeper alike.
   uint64_t arc() const { return arc_of(self_.address()); }
-  // Nothing, if a relay failed. The watch then goes on, another way.
-  os::Task<std::optional<ledger::Watch::Reply>> call(os::Address keeper, ledger::Watch watch,
-                                                     os::Duration timeout);
+  // It has no reply if a relay failed, or names another keeper. The watch then goes on that way.
+  os::Task<ledger::RelayWatch::Reply> call(os::Address keeper, ledger::Watch watch,
+                                           os::Duration timeout);
   // For another recorder.
   os::Task<ledger::RelayWatch::Reply> answer(ledger::RelayWatch request, os::Time gives_up);
 
