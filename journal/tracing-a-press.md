@@ -7,3 +7,7 @@ Which calls does a press wait for, and what do the cores do meanwhile? Above 256
 
 **The question.** The trace suggests five small changes, and the simulation of plays cannot judge them: it has no commands on the workers' cores, and no hosts that take time. What does each gain in a burst?
 One run on 300 machines has sixteen bursts, and the build switches the five on and off between them, so that each is on in eight.
+
+## The hard cases
+
+**The question.** `limits.toml` last missed most of its musts on 100 machines, and saving has changed since. Where do heavy presses, the spike and a new build wait now? 100 are the fewest with several heavy rooms.
