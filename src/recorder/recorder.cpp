@@ -610,10 +610,7 @@ class Recorder::Service {
   }
 
   Answer<protocol::ListWorkers> list_workers(Caller, protocol::ListWorkers request) {
-    protocol::ListWorkers::Reply reply;
-    workers_->attendance().roster().name_some(schedule::how_many(request),
-                                              *reply.mutable_workers());
-    co_return reply;
+    co_return workers_->attendance().roster().list(request);
   }
 
   Answer<protocol::Attend> attend(Caller, protocol::Attend request) {

@@ -1,5 +1,7 @@
 #include "schedule/roster.hpp"
 
+#include <cmath>
+
 #include "os/scope.hpp"
 
 namespace tickrec::schedule {
@@ -49,13 +51,37 @@ protocol::Enlist::Reply Roster::exchange(const protocol::Enlist& request) {
 }
 
 void Roster::name_some(size_t most, google::protobuf::RepeatedPtrField<WorkerLoad>& named) {
+  name(most, true, named);
+}
+
+protocol::ListWorkers::Reply Roster::list(const protocol::ListWorkers& request) {
+  protocol::ListWorkers::Reply reply;
+  name(how_many(request), !is_a_rush(), *reply.mutable_workers());
+  return reply;
+}
+
+// It counts this call. Only the usual rate can say what is many, since that depends on the seeds.
+bool Roster::is_a_rush() {
+  constexpr std::chrono::duration<double> kJustNow = 500ms;
+  constexpr std::chrono::duration<double> kLately = 30s;
+  constexpr double kFewestCallers = 2.5;
+  constexpr double kTimesTheUsual = 4;
+  const os::Duration since = host_.loop.now() - std::exchange(last_called_, host_.loop.now());
+  callers_just_now_ = callers_just_now_ * std::exp(-since / kJustNow) + 1;
+  callers_lately_ = callers_lately_ * std::exp(-since / kLately) + 1;
+  return callers_just_now_ > kFewestCallers &&
+         callers_just_now_ / kJustNow.count() > kTimesTheUsual * callers_lately_ / kLately.count();
+}
+
+void Roster::name(size_t most, bool prefers_quick,
+                  google::protobuf::RepeatedPtrField<WorkerLoad>& named) {
   // News does not age on the wire, so without this it could go round for ever.
   constexpr os::Duration kAgeOfAHop = 250ms;
   const os::Time now = host_.loop.now();
   std::erase_if(workers_, [&](const Known& any) { return now - any.measured > kLongestSilence; });
   std::vector<os::Duration> finishes;
   finishes.reserve(workers_.size());
-  for (const Known& known : workers_) finishes.push_back(known.finish);
+  for (const Known& known : workers_) finishes.push_back(prefers_quick ? known.finish : 0s);
   for (const size_t place : most_promising_of(finishes, most, host_.random)) {
     WorkerLoad& worker = *named.Add() = *workers_[place].load;
     worker.set_age_ms((now - workers_[place].measured + kAgeOfAHop) / 1ms);

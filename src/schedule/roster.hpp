@@ -30,6 +30,9 @@ class Roster {
   protocol::Enlist::Reply exchange(const protocol::Enlist& request);
   // As most_promising() chooses them.
   void name_some(size_t most, google::protobuf::RepeatedPtrField<WorkerLoad>& named);
+  // The same for a caller that is about to probe them, but in a rush by chance alone. The few quick
+  // ones are then taken, and every caller's probes would only keep them from their plays.
+  protocol::ListWorkers::Reply list(const protocol::ListWorkers& request);
   size_t size() const { return workers_.size(); }
 
  private:
@@ -41,8 +44,15 @@ class Roster {
     std::unique_ptr<WorkerLoad> load;
   };
 
+  void name(size_t most, bool prefers_quick, google::protobuf::RepeatedPtrField<WorkerLoad>& named);
+  bool is_a_rush();
+
   os::Host& host_;
   std::vector<Known> workers_;
+  // Callers of list(), which fade quickly and slowly.
+  double callers_just_now_ = 0;
+  double callers_lately_ = 0;
+  os::Time last_called_;
 };
 
 // Asks a recorder, and then a gateway if that names none. It throws only kDenied. Those that
