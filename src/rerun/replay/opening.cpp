@@ -18,6 +18,8 @@ constexpr uint64_t kSmallBuildBytes = 1 << 20;
 // A world is restored whole if it is smaller, or has changed in more of its chunks.
 constexpr int kObjectsWorthPaging = 32;
 constexpr int kObjectsForEachChanged = 4;
+// All that differs from step 0 comes with a point's own objects, if it is only so many times those.
+constexpr size_t kObjectsAlongWithEach = 5;
 // What one core takes to receive, check and restore a compressed megabyte.
 constexpr os::Duration kTimeToRestoreMb = 15ms;
 // An uplink gives up packing a shortcut after as long.
@@ -190,6 +192,7 @@ class Opener {
       bytes += object.bytes;
       if (bytes <= kMostBytesKept) wanted.push_back(object);
     }
+    if (is_split_point_) want_what_changes_rest_on(wanted);
     want_split_points(wanted);
     return fetch(std::move(wanted), [&](const format::Object& object) {
       if (optional_.contains(object.id()))
@@ -202,6 +205,15 @@ class Opener {
       world->clear(manifest_.world_bytes);
       start_restorer(all_chunks(manifest_), *world, {});
     });
+  }
+
+  // A point has only deltas, and its manifest says which keys they need. Where the game keeps
+  // rewriting the same chunks, that is plain without it, which saves a round trip.
+  void want_what_changes_rest_on(std::vector<protocol::Wanted>& wanted) const {
+    const auto changed = objects_of(recording_.session(), checkpoint_, false);
+    if (changed.size() <= kObjectsAlongWithEach * likely_.size() &&
+        changed.size() * format::kChunkBytes <= kMostBytesKept)
+      std::ranges::copy(changed, std::back_inserter(wanted));
   }
 
   // From afar, a fetch of their own would cost them several more round trips.

@@ -38,7 +38,8 @@ os::Task<FoundSplits> await_splits_at(os::Host& host, os::Address holder, MarkId
   question.set_wait_for_splits(true);
   question.set_shortcut_wait_ms(kWaitForSplits / std::chrono::milliseconds(1));
   for (;;) {
-    const auto reply = co_await protocol::call(host, holder, question, kTimeToList);
+    const auto reply = co_await protocol::call(host, holder, question, kTimeToList,
+                                               protocol::lane_of(protocol::Locating::kCommand));
     const auto found =
         std::ranges::find(reply.holds(), format::Hold::SPLITS, &format::Hold::purpose);
     if (found != reply.holds().end()) co_return std::pair(holder, *found);
