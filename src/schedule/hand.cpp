@@ -202,8 +202,11 @@ Runner Hand::as_runner(double opening, const Leg& next, uint64_t steps_before, d
   if (state() == Progress::WAITING) {
     runner.has_begun = false;
     runner.opening = opening;
-    runner.lead += usual_hold_up + kPartOfWaitExpected * progress_.starts_in_ms() / 1000.0 +
-                   runner.opening / speed_;
+    // Older jobs may keep going ahead of it, so a wait that has outrun its estimate may yet be
+    // long.
+    const os::Duration overrun = host_.loop.now() - sent_ - wait_for_a_core(worker());
+    const double wait = kPartOfWaitExpected * progress_.starts_in_ms() / 1000.0;
+    runner.lead += usual_hold_up + std::max(wait, seconds(overrun)) + runner.opening / speed_;
   } else if (state() == Progress::OPENING) {
     runner.opening = std::max(opening - cpu() - since * speed_, 0.0);
     // Whatever else has held it up may do so again, but may hold up another too.

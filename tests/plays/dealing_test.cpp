@@ -213,6 +213,26 @@ TEST_F(DealingBesideAnother, APlayThatLeavesItsCoreUnusedHoldsUpNobody) {
   EXPECT_EQ(starters.size(), 1);
 }
 
+os::Task<> keep_bringing_old_jobs(os::Loop& loop, schedule::Queue& queue) {
+  for (;;) {
+    schedule::Queue::Place place(queue,
+                                 {.work = 300ms, .token = "server/asker", .age = 1h, .cores = 1});
+    co_await place.await_turn();
+    co_await os::sleep(loop, 300ms);
+  }
+}
+
+TEST_F(Dealing, APlayLeavesALineThatAlwaysSeemsAboutToEnd) {
+  schedule::Queue& queue = start("quick").queue;
+  start("slow", 0.3);
+  os::Loop& loop = running.at("quick").host().loop;
+  os::Scope others(loop);
+  for (int count = 0; count < 3; ++count) others.spawn(keep_bringing_old_jobs(loop, queue));
+  begin(1h);
+  ASSERT_TRUE(universe.run_until([this] { return outcome.has_value(); }, 1min));
+  EXPECT_EQ(starters.at(0), "slow");
+}
+
 TEST_F(DealingBesideAnother, ThePlaysOfACallerThatHasGoneStandAside) {
   start("only");
   query.set_is_cold(true);  // Or they would share one play.
