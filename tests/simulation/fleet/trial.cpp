@@ -20,6 +20,7 @@ constexpr double kJoiningSeconds = 30;
 constexpr double kLookUpSeconds = 0.3;
 constexpr double kLookUpSecondsInFlood = 1;  // While the backlog is saved, within 10 s.
 constexpr double kSearchSeconds = 1;
+constexpr double kRerunSeconds = 3;
 constexpr double kAnswerSeconds = 10;
 constexpr double kPartOfRoomsMoved = 0.02;
 constexpr double kVerifiedPerSecond = 30;
@@ -318,6 +319,7 @@ class Trial {
     if (seen_.contains(kFlood))
       at_most("look-up p99 in the flood", seen_[kFlood].look_ups.quantile(0.99),
               kLookUpSecondsInFlood);
+    at_most("re-run p99", all.reruns.quantile(0.99), kRerunSeconds);
     at_most("search p99", all.searches.quantile(0.99), kSearchSeconds);
   }
 
