@@ -58,7 +58,7 @@ At 3,000, the look-ups of the rooms' first ten seconds had a p99 of 0.56 s.
 
 ## Towards 10,000
 
-No run of 10,000 has yet had all join, so `bench/fleet/simulated` has yet to pass. Its first 40 simulated seconds take 12 minutes and 5 GB. Each row adds to those above it. Packets are offered each second, at the busiest machine.
+Its first 40 simulated seconds take 12 minutes and 5 GB. Each row adds to those above it. Packets are offered each second, at the busiest machine.
 
 | Change | Changes, s | Gateway, first 10 s | Gateway, next 30 s | Keeper, next 30 s |
 |---|--:|--:|--:|--:|
@@ -66,12 +66,17 @@ No run of 10,000 has yet had all join, so `bench/fleet/simulated` has yet to pas
 | A worker tries its own machine's recorder first. A recorder waits up to 2 s to call a seed, walks to its place before it calls its other links, and reports to no gateway while its seeds are slow | 4.8 | 6,799, with drops | 2,039 | 6,059, with drops |
 | The first report waits 2 ms for each recorder. Few watches go round their relays, a relay makes three calls a second, and first watches are spread over 20 s | 4.5 | 6,646, with drops | Not known | Not known |
 | The first report also waits until the fleet has not seemed to grow for 3 s | 4.6 | 2,583 | 1,037 | 3,491, with drops |
+| A relay chooses the keeper for all its recorders, and slows down while it fails | 4.6 | 2,580 | 1,424 | 1,673, with few drops |
 
 The wait for each recorder gained nothing alone: while the ring takes shape, a recorder takes the fleet for a small one. So 1,144 recorders were delegates, where 128 should be.
 At 1,000 machines, the first row took joining from 11 s to 9, and a seed's packets at rest from 55 to 44.
 
-**What stands in the way.** Keepers that are once full stay so, and have no leader. Each recorder goes to another keeper when its watch fails, so those of one relay drift apart, and each of its three turns a second becomes a call to every keeper.
-That was 327 calls and 144 new connections a second at each, beside 74 calls of delegates with joins. A relay should choose the keeper for all its recorders, and failed watches and joins should wait longer as the fleet grows.
+Before the last row, keepers that were once full stayed so, and had no leader. Each recorder went to another keeper when its watch failed, so those of one relay drifted apart, and each of its three turns a second became a call to every keeper.
+That was 327 calls and 144 new connections a second at each, beside 74 calls of delegates with joins.
+
+With it, all 10,000 have joined after 63 s. At rest the busiest gateway then has 475 packets a second, the leader 785, and any other machine 174, against 195, 512 and 87 with 1,000.
+
+**What stands in the way.** In the rooms' first ten seconds, presses were saved and re-ran, but in 3.6 s: no look-up was confirmed, and no search answered. The keepers are then full with the joins of 443 delegates, where 128 should be.
 
 The profile of the simulation is flat. Huge pages save a third, and another allocator saved 12% more, which was not worth a dependency.
 
