@@ -46,7 +46,7 @@ class WatchRelay {
   os::Allowance calls_;
   os::Address followed_;
   os::Time follows_until_;  // Each useful answer puts it off.
-  os::Time next_tick_;  // All waits end together, so that the next watches come together.
+  os::Time next_tick_;      // All waits end together, so that the next watches come together.
   std::map<os::Address, Batch> unsent_;  // By their keepers.
   os::Time flush_due_ = os::kNever;
   os::Timer flush_timer_;
