@@ -3,8 +3,8 @@
 #include "base/log.hpp"
 #include "format/log.hpp"
 #include "format/recipe.hpp"
+#include "protocol/patient_call.hpp"
 #include "protocol/remaking/youth.hpp"
-#include "protocol/rpc.hpp"
 
 namespace tickrec::uplink {
 namespace {
@@ -17,7 +17,7 @@ constexpr os::Duration kTimeForRecipe = 3s;
 // A worker takes a tenth of a second for each, and up to 256 rooms stand in line. A room that gave
 // up on a recorder that answers would only add to the overload.
 constexpr os::Duration kTimeForTrial = 2min;
-constexpr os::Duration kPatienceForTrial = 4s;
+constexpr os::Duration kPatienceForTrial = 3s;
 constexpr os::Duration kTimeForWarning = 8s;
 // An ended room whose recorders do not have its log by then goes to the disk, which takes the base.
 constexpr os::Duration kTimeToEnd = 2s;
@@ -43,20 +43,6 @@ bool may_do_without_base(const LiveSession& session, const History& history,
                          const protocol::ObjectSender& object_sender) {
   return format::may_be_only_a_recipe(session.info) && is_young(session, history) &&
          object_sender.would_have_made(session.info, session.info.world_bytes() / 2);
-}
-
-os::Task<protocol::Remake::Reply> fail_once_silent(os::Host& host, os::Address recorder) {
-  co_await protocol::until_silent(host, recorder, kPatienceForTrial);
-  fail(Cause::kUnavailable, "{} is silent", recorder);
-}
-
-os::Task<protocol::Remake::Reply> call_while_alive(os::Host& host, os::Address recorder,
-                                                   protocol::Remake trial) {
-  os::Group<int, protocol::Remake::Reply> race(host.loop);
-  race.add(0, protocol::call(host, recorder, trial, kTimeForTrial));
-  race.add(1, fail_once_silent(host, recorder));
-  auto first = co_await race.next();
-  co_return *first.value().outcome;
 }
 
 }  // namespace
@@ -193,7 +179,8 @@ os::Task<bool> FirstBase::have_recipe_tried(bool build_will_do) {
   *request.mutable_session() = session_.info;
   request.set_session_key(session_.key());
   request.set_build_will_do(build_will_do);
-  auto trial = call_while_alive(session_.host, recorder_.address(), std::move(request));
+  auto trial = protocol::call_while_alive(session_.host, recorder_.address(), std::move(request),
+                                          kTimeForTrial, kPatienceForTrial);
   os::Outcome<protocol::Remake::Reply> reply = co_await os::attempt(std::move(trial));
   if (!reply) {
     log::debug("the recipe was not tried", "recorder", recorder_.address(), "why",

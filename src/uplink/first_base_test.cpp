@@ -488,6 +488,17 @@ TEST(FirstBase, IsSentIfTheRecorderThatTriesItsRecipeFreezes) {
   EXPECT_GT(rig.room.checkpoints_packed, 0);
 }
 
+TEST(FirstBase, IsSentBeforeAClosingRoomGivesUpIfEveryWorkerIsFrozen) {
+  YoungRoom rig;
+  rig.let_other_rooms_end_young();
+  for (sim::Process& worker : rig.worker_processes) worker.pause();
+  rig.start_uplink();
+  rig.play(300ms);
+  const os::Time ended = rig.universe.scheduler.now();
+  EXPECT_TRUE(rig.end());
+  EXPECT_LT(rig.universe.scheduler.now() - ended, 8s);
+}
+
 TEST(FirstBase, IsSentAtTheEndUnlessItsRecipeHasWorked) {
   for (const Recipe recipe : {Recipe::kDiffers, Recipe::kRepeats}) {
     YoungRoom rig(recipe);

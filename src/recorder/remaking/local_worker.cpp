@@ -1,7 +1,7 @@
 #include "recorder/remaking/local_worker.hpp"
 
 #include "format/recipe.hpp"
-#include "protocol/rpc.hpp"
+#include "protocol/patient_call.hpp"
 
 namespace tickrec::recorder {
 namespace {
@@ -13,6 +13,8 @@ constexpr os::Duration kMemory = 30s;
 // Callers that wait for a person have long since sent the bytes themselves.
 constexpr os::Duration kLeastTimeout = 10s;
 constexpr int kTimeoutPerTime = 10;
+// A room that is closing waits for its trial, and must have time left to send its base.
+constexpr os::Duration kPatience = 3s;
 // Each has a world in memory.
 constexpr unsigned kMostLanes = 4;
 
@@ -34,8 +36,9 @@ os::Task<protocol::MakeChunks::Reply> LocalWorker::call(protocol::MakeChunks req
   request.set_recorder(self_.address());
   const os::Duration timeout =
       kLeastTimeout + kTimeoutPerTime * format::time_to_make(request.session(), 0);
-  auto reply =
-      co_await os::attempt(protocol::call(host_, address_, request, timeout, os::Lane::kBulk));
+  auto calling =
+      protocol::call_while_alive(host_, address_, request, timeout, kPatience, os::Lane::kBulk);
+  auto reply = co_await os::attempt(std::move(calling));
   if (!reply && reply.error().cause() == Cause::kUnavailable) heard_until_ = os::Time::min();
   if (reply->failure().empty() && reply->keys_size() != request.chunks_size())
     fail(Cause::kDamaged, "the worker at {} left chunks out", address_);
