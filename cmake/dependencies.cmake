@@ -32,6 +32,7 @@ if(NOT TICKREC_LUA_HEADERS)
 endif()
 
 tickrec_dependency(capstone ARCHIVES capstone)
+tickrec_dependency(cjose ARCHIVES cjose jansson crypto LINKS ${CMAKE_DL_LIBS})
 tickrec_dependency(dw ARCHIVES dw elf z lzma bz2)
 tickrec_dependency(fmt LINKS tickrec_base)  # See src/base/fmt.cpp.
 tickrec_dependency(lua ARCHIVES lua5.4 INCLUDES ${TICKREC_LUA_HEADERS} LINKS ${CMAKE_DL_LIBS})

@@ -216,6 +216,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Where a rule lives, and who runs it](rules.md)
 - [Calling other people's HTTP servers](outgoing-http.md)
 - [Webhooks: an outbox in the ledger](webhooks.md)
+- [Signing in, with the cluster's key off the servers](sign-in.md)
 - [Suspicions that did not repeat](suspicions-not-reproduced.md)
 - [What fixing the bugs of e554561 cost](cost-of-the-fixes.md)
 - [The checks after the last fixes](last-checks.md)

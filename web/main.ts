@@ -1,7 +1,6 @@
 // The frame around every view: the top bar, and which view an address shows.
 import {
   get,
-  hasToken,
   isForbidden,
   isSignedOut,
   keepToken,
@@ -12,11 +11,13 @@ import {
 import { fill, h, link, problem } from "./common/dom";
 import { heartbeatBanner } from "./common/heartbeat";
 import { bindKeys, showKeys } from "./common/keys";
+import { actAs, onlyReads } from "./common/role";
 import { address, navigate, onNavigation, ROOT, type Visit } from "./common/router";
 import type { Me } from "./common/types";
 import { healthView } from "./health/view";
 import { markView } from "./mark/view";
 import { marksView } from "./marks/view";
+import { commandView, returnView, signInForm } from "./sign_in";
 
 const main = h("main", "");
 const tabs = [link(address("/"), "", "Marks"), link(address("/cluster"), "", "Cluster")] as const;
@@ -43,33 +44,15 @@ function signIn(token: string): void {
   startAgain();
 }
 
-function signInForm(why: string): HTMLElement {
-  const token = h("input", { type: "password", placeholder: "tickrec1-…", ariaLabel: "Token" });
-  const onsubmit = (event: Event) => {
-    event.preventDefault();
-    signIn(token.value.trim());
-  };
-  return h(
-    "form",
-    { className: "notice", onsubmit },
-    h("h1", "", "Sign in"),
-    h(
-      "p",
-      "",
-      "Open the link that tickrec up printed, or paste a token. An operator makes one with:",
-    ),
-    h("pre", "", "tickrec token YOUR_NAME"),
-    h("div", "row", token, h("button", "primary", "Sign in")),
-    hasToken() && problem(why),
-  );
-}
-
 async function viewOf(visit: Visit): Promise<HTMLElement> {
-  const me = await get<Me>("me", {}, visit.signal);
-  const signOut = h("button", { className: "quiet", onclick: () => signIn("") }, "Sign out");
-  fill(account, me.name, signOut);
-
   const [, section, id] = location.pathname.slice(ROOT.length).split("/");
+  if (section === "login") return commandView(visit);
+  if (section === "signed-in") return returnView(visit);
+  const me = await get<Me>("me", {}, visit.signal);
+  actAs(me);
+  const signOut = h("button", { className: "quiet", onclick: () => signIn("") }, "Sign out");
+  fill(account, me.name, onlyReads() && " (viewer)", signOut);
+
   tabs[0].classList.toggle("current", section !== "cluster");
   tabs[1].classList.toggle("current", section === "cluster");
   if (section === "cluster") return healthView(visit);
@@ -81,11 +64,11 @@ async function show(visit: Visit): Promise<void> {
   fill(main, h("div", "loading"));
   await takeTokenFromLink();
   const notice = (error: unknown) =>
-    isSignedOut(error) || isForbidden(error)
-      ? signInForm(error.message)
-      : h("div", "notice", h("h1", "", "This cannot be shown"), problem(error));
+    h("div", "notice", h("h1", "", "This cannot be shown"), problem(error));
+  const refusal = (error: unknown) =>
+    isSignedOut(error) || isForbidden(error) ? signInForm(error.message, signIn) : notice(error);
   const waiting = (error: unknown) => fill(main, notice(error));
-  const view = await persist(visit.signal, () => viewOf(visit), waiting).catch(notice);
+  const view = await persist(visit.signal, () => viewOf(visit), waiting).catch(refusal);
   if (!visit.signal.aborted) fill(main, view);
 }
 

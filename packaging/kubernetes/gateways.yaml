@@ -64,6 +64,8 @@ spec:
             - name: TICKREC_ADVERTISE
               value: $(POD).gateway.$(NAMESPACE).svc.cluster.local:7400
             - {name: TICKREC_DATA, value: /var/lib/tickrec/data}
+          envFrom: # TICKREC_WEB_URL and TICKREC_SIGN_IN, if you have them.
+            - configMapRef: {name: tickrec-web, optional: true}
           ports:
             - {name: calls, containerPort: 7400}
             - {name: http, containerPort: 7401}
@@ -83,10 +85,13 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/tickrec}
             - {name: settings, mountPath: /etc/tickrec, readOnly: true}
+            - {name: sign-in, mountPath: /etc/tickrec-sign-in, readOnly: true}
             - {name: cache, mountPath: /var/cache/tickrec}
             - {name: tmp, mountPath: /tmp}
       volumes:
         - {name: settings, secret: {secretName: tickrec-server, defaultMode: 288}} # 0440
+        - name: sign-in # Only gateways may have it.
+          secret: {secretName: tickrec-sign-in, defaultMode: 288, optional: true}
         - {name: cache, emptyDir: {}}
         - {name: tmp, emptyDir: {}}
   volumeClaimTemplates:

@@ -31,8 +31,8 @@ using LaneWorkers = std::vector<protocol::WorkerLoad>;
 class Lane {
  public:
   Lane(const rerun::Trial& trial, std::optional<uint64_t> from, const LaneWorkers& workers,
-       const std::string& token, SuiteReader& reader)
-      : trial_(trial), from_(from), workers_(workers), token_(token), reader_(reader) {}
+       const os::Credentials& credentials, SuiteReader& reader)
+      : trial_(trial), from_(from), workers_(workers), credentials_(credentials), reader_(reader) {}
 
   Case run(const SuiteEntry& entry) {
     const auto began = std::chrono::steady_clock::now();
@@ -83,7 +83,7 @@ class Lane {
     rerun::TrialRequest request = rerun::request_for(recording, trial);
     request.set_is_a_case(true);
     request.set_jobs(kJobsForACase);
-    protocol::Query query = rerun::query_for(request, trial, token_);
+    protocol::Query query = rerun::query_for(request, trial, credentials_.current_token());
     query.set_urgency(protocol::Query::BATCH);
     const auto some_workers = [&] {
       return schedule::most_promising(workers_, kWorkersForACase, real.host().random);
@@ -102,7 +102,7 @@ class Lane {
   const rerun::Trial& trial_;
   const std::optional<uint64_t> from_;
   const LaneWorkers& workers_;
-  const std::string& token_;
+  const os::Credentials& credentials_;
   SuiteReader& reader_;
 };
 
@@ -176,9 +176,9 @@ struct Batch {
       return !unprinted;
     };
     const LaneWorkers workers = find_workers(context);
-    const std::string token = workers.empty() ? "" : context.settings().credentials.token;
+    const auto credentials = workers.empty() ? os::Credentials() : context.settings().credentials;
     for_each_entry(context, entries, lane_count(workers), [&](SuiteReader& reader, size_t place) {
-      cases[place] = Lane(trial, from, workers, token, reader).run(entries[place]);
+      cases[place] = Lane(trial, from, workers, credentials, reader).run(entries[place]);
       return print(cases[place]) || !junit.empty();
     });
     return unprinted;

@@ -5,6 +5,8 @@
 
 #include <system_error>
 
+#include "cli/login.hpp"
+
 namespace tickrec::cli {
 namespace {
 
@@ -23,8 +25,12 @@ std::vector<Command>& commands() {
 }
 
 const protocol::Settings& Context::settings() {
-  if (!settings_) settings_ = protocol::load_settings(flags_);
+  if (!settings_) use_settings(protocol::load_settings(flags_));
   return *settings_;
+}
+
+void Context::use_settings(protocol::Settings settings) {
+  use_login(settings_.emplace(std::move(settings)));
 }
 
 os::RealHost& Context::real() {

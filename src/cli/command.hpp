@@ -74,7 +74,7 @@ class Context {
   const std::map<std::string, std::string>& flags() const { return flags_; }
   const protocol::Settings& settings();
   // In place of reading them.
-  void use_settings(protocol::Settings settings) { settings_ = std::move(settings); }
+  void use_settings(protocol::Settings settings);
   // Empty unless settings() has read one.
   std::filesystem::path settings_file() const { return settings_ ? settings_->file : ""; }
   os::RealHost& real();

@@ -13,11 +13,13 @@
 #include "cli/command.hpp"
 #include "cli/rule_runner.hpp"
 #include "gateway/api/routes.hpp"
+#include "gateway/sign_in/sign_in.hpp"
 #include "http/client/curl_client.hpp"
 #include "http/client/url.hpp"
 #include "os/address.hpp"
 #include "os/signing.hpp"
 #include "os/tls.hpp"
+#include "protocol/settings_file.hpp"
 
 namespace tickrec::cli {
 namespace {
@@ -114,6 +116,17 @@ std::string page_url(const protocol::Settings& settings, const os::Address& boun
   return "https://" + os::join_address(parts);
 }
 
+// None of it is secret. The signer's token lets a command connect, to renew its own.
+std::string settings_for_login(const protocol::Settings& settings, const os::Address& self,
+                               const sign_in::Config& config) {
+  const os::Credentials credentials{
+      .token = config.signer.token,
+      .authority = settings.credentials.authority,
+      .revoked_certificates = settings.credentials.revoked_certificates};
+  return protocol::settings_text({settings.gateways.empty() ? std::vector{self} : settings.gateways,
+                                  settings.recorders, credentials, settings.copies});
+}
+
 // The build folder and an installation have the same layout.
 fs::path page_folder() { return own_program().parent_path().parent_path() / "share/tickrec/web"; }
 
@@ -125,14 +138,20 @@ struct Gateway {
     os::Host& host = context.host();
     const os::Address listen = settings.listen.empty() ? kDefaultAddress : settings.listen;
     protocol::Gatekeeper gatekeeper(host.loop, settings.credentials.authority);
+    http::CurlClient web(context.real());
+    std::optional<sign_in::SignIn> sign_in;
+    if (!settings.sign_in.empty()) {
+      sign_in.emplace(host, web, gatekeeper,
+                      sign_in::read_config(settings.sign_in, settings.credentials.authority));
+    }
     const gateway::GatewayOptions options{.listen = listen,
                                           .advertise = settings.advertised(listen),
                                           .peers = settings.gateways,
                                           .data = settings.data,
                                           .copies = settings.copies,
                                           .seeds = settings.recorders,
-                                          .by_number = address_by_number(settings, listen)};
-    http::CurlClient web(context.real());
+                                          .by_number = address_by_number(settings, listen),
+                                          .sign_in = sign_in ? &*sign_in : nullptr};
     gateway::Gateway gateway(host, options, gatekeeper);
 
     protocol::Gateways itself(host, {local_address(gateway.address()), options.advertise});
@@ -141,6 +160,9 @@ struct Gateway {
                     web_identity(settings, options.advertise), gatekeeper, api::monitor(gateway));
     api::add_catalogue_routes(site, backend);
     api::add_hook_routes(site, backend);
+    api::add_sign_in_routes(
+        site, gateway, options.sign_in,
+        sign_in ? settings_for_login(settings, options.advertise, sign_in->config()) : "");
     api::add_recording_routes(site, backend);
     api::add_page_routes(site, page_folder());
     gateway.hooks().start_delivering(web, page_url(settings, site.address(), options.advertise));

@@ -33,7 +33,10 @@ void print_hook(const protocol::ListHooks::Entry& entry, int64_t now_unix_ms) {
                                    ? "none"
                                    : fmt::format("{}, the last {}", state.delivered(),
                                                  when(state.delivered_unix_ms())));
-  table.add_field("Waiting", std::to_string(state.waiting()));
+  table.add_field("Waiting", state.waiting() == 0
+                                 ? "none"
+                                 : fmt::format("{}, with no delivery since {}", state.waiting(),
+                                               when(state.waiting_since_unix_ms())));
   if (!state.failure().empty()) {
     table.add_field("Failing", fmt::format("since {}: {}", when(state.failing_since_unix_ms()),
                                            state.failure()));

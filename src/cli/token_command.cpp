@@ -19,7 +19,7 @@ struct Token {
   void declare(Arguments& arguments) {
     arguments.required("NAME", name, "Whose it is; shown beside their edits and releases");
     arguments.optional("--role", role,
-                       "room, engineer, operator, server or monitor (default: engineer)");
+                       "room, viewer, engineer, operator, server or monitor (default: engineer)");
     arguments.optional("--expires", life,
                        "How long it lasts (default: 90d; 730d for any but a person)");
     arguments.optional("--dir", folder, "The folder of 'tickrec init' or 'tickrec up'");
@@ -27,8 +27,10 @@ struct Token {
 
   Exit run(Context& context) const {
     const protocol::Role its_role = protocol::parse_role(role);
+    if (its_role == protocol::Role::kSigner)
+      fail(Cause::kInvalid, "a signer comes from 'tickrec provider'");
     const std::chrono::days usual_life =
-        protocol::kPeople.has(its_role) ? kPersonsTokenLife : protocol::kMachineTokenLife;
+        protocol::kPeopleAndViewers.has(its_role) ? kPersonsTokenLife : protocol::kMachineTokenLife;
     const auto token_life = life.empty() ? usual_life : parse_long_duration(life);
     const auto authority = protocol::Authority::open(folder);
     auto flags = context.flags();
@@ -66,7 +68,7 @@ struct Token {
   std::vector<protocol::SettingLine> old_settings(protocol::Role of) const {
     const auto file =
         std::filesystem::path(folder) / fmt::format("{}.toml", protocol::role_name(of));
-    if (protocol::kPeople.has(of) || !exists(file)) return {};
+    if (protocol::kPeopleAndViewers.has(of) || !exists(file)) return {};
     return protocol::read_settings_file(file);
   }
 

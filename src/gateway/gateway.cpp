@@ -8,6 +8,7 @@
 #include "gateway/query/search.hpp"
 #include "gateway/query/summaries.hpp"
 #include "gateway/query/warnings.hpp"
+#include "gateway/sign_in/sign_in.hpp"
 #include "schedule/roster.hpp"
 
 namespace tickrec::gateway {
@@ -30,12 +31,13 @@ void Gateway::serve_people() {
   const auto answer = [this](Caller caller, auto request) {
     return this->ask(std::move(caller), std::move(request));
   };
-  (server_.on<Requests>(kAnyone, answer), ...);
+  (server_.on<Requests>(kRoomsAndReaders, answer), ...);
 }
 
 Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gatekeeper)
     : host_(host),
       gatekeeper_(gatekeeper),
+      sign_in_(options.sign_in),
       index_(host.loop, options.copies, options.tombstone_recency),
       feed_(host, index_, {host, options.data, gatekeeper.authority(), options.advertised()}),
       readiness_(host.loop, index_, [this] { return is_behind(); }),
@@ -85,7 +87,10 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
   server_.on<ledger::NameWitnesses>(
       kServers, [this](const Caller&, const ledger::NameWitnesses&) { return feed_.witnesses(); });
   server_.on<Place>(kAnyone, std::bind_front(&Gateway::place, this));
-  server_.on<SearchMarks>(kAnyone, std::bind_front(&Gateway::ask_serialised, this));
+  server_.on<SearchMarks>(kRoomsAndReaders, std::bind_front(&Gateway::ask_serialised, this));
+  server_.on<RenewToken>({Role::kSigner}, [this](const Caller&, RenewToken request) {
+    return renew(std::move(request));
+  });
   serve_people<LocateMark, LocateSteps, DescribeMark, SearchSessions, DescribeSession, ReleaseMarks,
                ReleaseMatching, RestoreMarks, GetVersion, NoteSaved, Find, EditMark, GetStatus,
                Drain, RevokeToken, ListRules, ChangeRule, ListHooks, ChangeHook, TestHook,
@@ -325,7 +330,7 @@ os::Task<GetVersion::Reply> Gateway::ask(Caller caller, GetVersion request) {
 }
 
 os::Task<NoteSaved::Reply> Gateway::ask(Caller caller, NoteSaved request) {
-  co_await admit(caller, kReaders, "make marks");
+  co_await admit(caller, kEditors, "make marks");
   co_await enroller_.note_saved(std::move(request));
   co_return NoteSaved::Reply();
 }
@@ -348,7 +353,7 @@ os::Task<RestoreMarks::Reply> Gateway::ask(Caller caller, RestoreMarks request) 
 }
 
 os::Task<EditMark::Reply> Gateway::ask(Caller caller, EditMark request) {
-  const Receipt receipt = co_await admit_change(caller, kReaders, "edit marks");
+  const Receipt receipt = co_await admit_change(caller, kEditors, "edit marks");
   co_return co_await editor_.edit(receipt, std::move(request));
 }
 
@@ -420,6 +425,18 @@ os::Task<SetQuota::Reply> Gateway::ask(Caller caller, SetQuota request) {
   co_return co_await set_quota(host_, index_.fleet(), proposer_, receipt, std::move(request));
 }
 
+// Not for long: people must be able to sign in and see why no recorder is heard.
+os::Task<> Gateway::learn_revocations() {
+  if (!knows_revocations()) co_await readiness_.warm_up();
+}
+
+os::Task<RenewToken::Reply> Gateway::renew(RenewToken request) {
+  if (sign_in_ == nullptr) fail(Cause::kUnavailable, "this gateway lacks the setting 'sign_in'");
+  if (request.renewal().empty()) co_return RenewToken::Reply();
+  co_await learn_revocations();
+  co_return co_await sign_in_->renew(std::move(request));
+}
+
 GetStatus::Reply Gateway::status() const {
   GetStatus::Reply status = summarize(index_, host_.loop.now());
   *status.mutable_repair() = repairer_.progress();
@@ -432,6 +449,7 @@ GetStatus::Reply Gateway::status() const {
   address_check_.warn(status);
   workers_.warn(status);
   hooks_.warn(status);
+  if (sign_in_ != nullptr && !sign_in_->warning().empty()) status.add_warnings(sign_in_->warning());
   admitter_.name_waiting(status);
   if (is_behind())
     status.add_warnings("this gateway is overloaded: its news is late, and it orders no repairs");

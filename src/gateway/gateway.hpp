@@ -25,6 +25,11 @@
 #include "protocol/rate_limit.hpp"
 #include "protocol/rpc.hpp"
 #include "protocol/rules.pb.h"
+#include "protocol/sign_in.pb.h"
+
+namespace tickrec::sign_in {
+class SignIn;
+}
 
 namespace tickrec::gateway {
 
@@ -35,8 +40,9 @@ struct GatewayOptions {
   os::Path data;                   // For its note of the ledger. Empty: it keeps none.
   unsigned copies = 3;
   os::Duration tombstone_recency = protocol::kTombstoneRecency;  // As the recorders'. For tests.
-  std::vector<os::Address> seeds;  // Recorders to introduce itself to, if none finds it.
-  os::Address by_number;           // For those that cannot resolve its name. May be empty.
+  std::vector<os::Address> seeds;      // Recorders to introduce itself to, if none finds it.
+  os::Address by_number;               // For those that cannot resolve its name. May be empty.
+  sign_in::SignIn* sign_in = nullptr;  // If there is one, it must outlive the gateway.
 
   const os::Address& advertised() const { return advertise.empty() ? listen : advertise; }
 };
@@ -90,6 +96,10 @@ class Gateway {
   os::Task<protocol::ListQuotas::Reply> ask(protocol::Caller caller, protocol::ListQuotas request);
   os::Task<protocol::SetQuota::Reply> ask(protocol::Caller caller, protocol::SetQuota request);
 
+  // These two are for callers who have no token yet.
+  os::Task<> learn_revocations();
+  os::Task<protocol::RenewToken::Reply> renew(protocol::RenewToken request);
+
   // Those checks alone. Throws kDenied or kUnavailable.
   os::Task<> admit(const protocol::Caller& caller, protocol::Roles roles, std::string_view action,
                    unsigned cost = 1);
@@ -129,6 +139,7 @@ class Gateway {
 
   os::Host& host_;
   protocol::Gatekeeper& gatekeeper_;
+  sign_in::SignIn* const sign_in_;
   Index index_;
   LedgerFeed feed_;
   Readiness readiness_;

@@ -196,8 +196,8 @@ class Conversation {
     if (auto* refusal = std::get_if<Response>(&admission)) co_return std::move(*refusal);
 
     const uint64_t limit = std::get<uint64_t>(admission);
-    // Only a caller who may send a body keeps its place while that is awaited.
-    if (limit > 0) idle_.reset();
+    // Only a caller who may send a large body keeps its place while that is awaited.
+    if (limit > kSmallBodyBytes) idle_.reset();
     limits::check_bytes("the request's body", parser.content_length().value_or(0), limit);
     parser.body_limit(limit);
     const os::Time body_deadline = loop_.now() + kBodyTime;

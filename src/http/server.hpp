@@ -8,6 +8,9 @@
 
 namespace tickrec::http {
 
+// A body of up to this size costs no more than headers do, so anyone may be allowed to send one.
+constexpr uint64_t kSmallBodyBytes = 16 * limits::kKiB;
+
 class Handler {
  public:
   // The most bytes that the request's body may have, or the response that turns it away.

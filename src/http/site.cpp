@@ -80,7 +80,7 @@ Handler::Admission Site::admit(Request& request) {
   std::optional<Response> refusal;
   if (route == nullptr) {
     refusal = error_response(404, "not_found", "there is no such path, or not with this method");
-  } else if (route->roles && is_cross_site(request)) {
+  } else if ((route->roles || route->method != "GET") && is_cross_site(request)) {
     refusal = error_response(403, "denied", "another web site may not use this API");
   } else if (route->roles) {
     try {
@@ -104,7 +104,7 @@ Handler::Admission Site::admit(Request& request) {
     refusal->headers["Retry-After"] = "1";
   }
   if (refusal) return *refusal;
-  if (is_public) return uint64_t{0};
+  if (is_public) return route->method == "GET" ? 0 : std::min(route->body_bytes, kSmallBodyBytes);
   request.caller.require(*route->roles, request.method + " " + route->path);
   require_known(request.query, route->parameters);
   return route->body_bytes;

@@ -3,6 +3,7 @@
 
 #include "ledger/event_queue.hpp"
 #include "protocol/edit_keys.hpp"
+#include "protocol/restored_edits.hpp"
 
 // Which changes are events, and how they get into each hook's queue.
 namespace tickrec::ledger {
@@ -33,27 +34,60 @@ bool wants(const protocol::Hook& hook, const EventRow& event) {
   return hook.events().empty() || std::ranges::count(hook.events(), event.type()) > 0;
 }
 
-}  // namespace
-
-EventRow& announce(Judging& judging, protocol::EventType type, const MarkId& mark) {
+EventRow& add_event(Judging& judging, protocol::EventType type, const MarkId& mark) {
   EventRow& event = judging.events.emplace_back();
   event.set_type(type);
   event.set_mark(mark.bytes());
   return event;
 }
 
+// No event of a mark comes before the one that it was saved.
+bool may_tell_of(const Judging& judging, const MarkId& mark) {
+  const std::optional<MarkRow> row = judging.rows.get<MarkRow>(mark_key(mark));
+  return row && row->has_enrolled();
+}
+
+void add_changes(Judging& judging, const MarkId& id, const protocol::EditValues& before,
+                 const protocol::EditValues& values, const std::string& by) {
+  EventRow edited;
+  edited.set_by(by);
+  for (const auto& [key, value] : values) {
+    if (value == protocol::value_of(before, key)) continue;
+    if (is_told(key)) add_value(edited, key, value);
+    if (key == "proof" && !value.empty())
+      add_event(judging, type_of_proof(value), id)
+          .set_detail(protocol::value_of(values, "proof_detail"));
+  }
+  if (!edited.values().empty()) add_event(judging, protocol::MARK_EDITED, id).MergeFrom(edited);
+}
+
+}  // namespace
+
+void announce(Judging& judging, protocol::EventType type, const MarkId& mark) {
+  if (may_tell_of(judging, mark)) add_event(judging, type, mark);
+}
+
+// A worker or a person may have been quicker than its enrolment.
+void announce_saved(Judging& judging, const MarkId& mark) {
+  add_event(judging, protocol::MARK_SAVED, mark);
+  protocol::EditValues values;
+  std::string by;
+  for (const auto& [key, edit] : judging.rows.under<EditRow>(edits_prefix(mark))) {
+    values[edit.key()] = edit.value();
+    if (is_told(edit.key())) by = edit.stamp().by();
+  }
+  add_changes(judging, mark, {}, values, by);
+  if (const std::optional<BinRow> bin = judging.rows.get<BinRow>(bin_key(mark)))
+    add_event(judging, protocol::MARK_RELEASED, mark).set_by(bin->released().by());
+}
+
 void announce_edit(Judging& judging, const Edit& edit, const protocol::EditValues& before) {
   const MarkId id(edit.mark());
-  EventRow edited;
-  for (const Edit::Value& value : edit.values()) {
-    if (value.value() == protocol::value_of(before, value.key())) continue;
-    if (is_told(value.key())) add_value(edited, value.key(), value.value());
-    if (value.key() != "proof" || value.value().empty()) continue;
-    EventRow& proved = announce(judging, type_of_proof(value.value()), id);
-    const auto detail = std::ranges::find(edit.values(), "proof_detail", &Edit::Value::key);
-    if (detail != edit.values().end()) proved.set_detail(detail->value());
-  }
-  if (!edited.values().empty()) announce(judging, protocol::MARK_EDITED, id).MergeFrom(edited);
+  // `recover` puts back what was told of long ago.
+  if (!may_tell_of(judging, id) || protocol::restored_as_of(id.view(), edit.nonce())) return;
+  protocol::EditValues values;
+  for (const Edit::Value& value : edit.values()) values[value.key()] = value.value();
+  add_changes(judging, id, before, values, judging.change.by());
 }
 
 void announce_incidents(Judging& judging, BytesView id, const RuleRow& before,
@@ -91,7 +125,8 @@ void queue_events(Judging& judging) {
     EventQueue queue(rows, state);
     for (EventRow& event : judging.events) {
       if (!wants(hook, event)) continue;
-      event.set_by(judging.change.by());
+      if (event.by().empty()) event.set_by(judging.change.by());
+      if (state.waiting() == 0) state.set_waiting_since_unix_ms(context.unix_ms);
       event.set_unix_ms(context.unix_ms);
       event.set_sequence(state.next_sequence());
       state.set_next_sequence(state.next_sequence() + 1);

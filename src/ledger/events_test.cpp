@@ -82,6 +82,13 @@ TEST_F(Events, TellOfAProofOnlyWhenItChanges) {
   EXPECT_EQ(take_turn(1).deliveries().items(1).event().detail(), "at step 7");
 }
 
+TEST_F(Events, TellOfAQuickProofAfterItsMark) {
+  prove({{"proof", "verified"}});
+  EXPECT_THAT(waiting(), IsEmpty());
+  save(0);
+  EXPECT_THAT(waiting(), ElementsAre(protocol::MARK_SAVED, protocol::MARK_VERIFIED));
+}
+
 TEST_F(Events, GoToOneGatewayUntilItsTurnEnds) {
   save(0);
   const Bytes key = take_turn(1).deliveries().items(0).key();

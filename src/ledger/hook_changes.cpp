@@ -55,6 +55,7 @@ void take_results(const Context& context, const Deliver& deliver, HookState& sta
     if (!queue.take(key)) continue;
     state.set_delivered(state.delivered() + 1);
     state.set_delivered_unix_ms(context.unix_ms);
+    state.set_waiting_since_unix_ms(context.unix_ms);
     state.clear_failed_rounds();
   }
   for (const Deliver::Failure& failure : deliver.failures()) {
@@ -66,7 +67,8 @@ void take_results(const Context& context, const Deliver& deliver, HookState& sta
         failure.is_refusal() ? pause_ms(event->failures(), kLongestPostponementMs) : 0;
     queue.put(*event, keeps_place ? queue.due_ms_of(failure.key()) : context.time_ms + wait_ms);
     state.set_failure(failure.why());
-    if (state.failing_since_unix_ms() == 0) state.set_failing_since_unix_ms(context.unix_ms);
+    if (state.failing_since_unix_ms() == 0)
+      state.set_failing_since_unix_ms(state.waiting_since_unix_ms());
   }
 }
 

@@ -109,7 +109,8 @@ Bytes next_rank(const Context& context, const MarkId& id, size_t edits);
 void add_edit(Judging& judging, const MarkId& id, const Bytes& key, const EditRow& edit);
 
 // events.cpp
-EventRow& announce(Judging& judging, protocol::EventType type, const MarkId& mark);
+void announce(Judging& judging, protocol::EventType type, const MarkId& mark);
+void announce_saved(Judging& judging, const MarkId& mark);
 void announce_edit(Judging& judging, const Edit& edit, const protocol::EditValues& before);
 void announce_incidents(Judging& judging, BytesView id, const RuleRow& before,
                         const protocol::RuleProgress& after);

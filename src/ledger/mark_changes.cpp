@@ -264,7 +264,7 @@ void apply(Judging& judging, const Enrol& enrol) {
     }
     if (known_windows == 0 && row.windows_size() > 0) {
       *row.mutable_enrolled() = judging.stamp();
-      if (!row.session().recovered()) announce(judging, protocol::MARK_SAVED, id);
+      if (!row.session().recovered()) announce_saved(judging, id);
       saved.has_age_ms() ? row.set_age_ms(saved.age_ms()) : row.clear_age_ms();
       saved.has_saved_after_unix_ms() ? row.set_saved_after_unix_ms(saved.saved_after_unix_ms())
                                       : row.clear_saved_after_unix_ms();
@@ -333,10 +333,10 @@ void apply(Judging& judging, const Release& release) {
     if (!is_unchanged && (!bin || release.purge())) {
       judging.answer.add_changed(place);
     } else if (release.purge()) {
-      if (!bin && row.has_mark()) announce(judging, protocol::MARK_RELEASED, id);
+      if (!bin) announce(judging, protocol::MARK_RELEASED, id);
       purge(rows, context, id, judging.change.by(), context.unix_ms);
     } else {
-      if (!bin && row.has_mark()) announce(judging, protocol::MARK_RELEASED, id);
+      if (!bin) announce(judging, protocol::MARK_RELEASED, id);
       if (!bin || bin->presumed()) {
         *bin.emplace().mutable_released() = judging.stamp();
         bin->set_purge_time_ms(context.time_ms + context.bin_time_ms);

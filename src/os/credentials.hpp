@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,10 @@ struct Credentials {
   std::string private_key;
   std::vector<std::string> revoked_certificates;  // Digests: see certificate_digest().
   std::string revocations_folder;  // Where it keeps those that servers tell it of. May be empty.
+  // Set if the token is replaced as it ages. It gives the newest, from any thread, and may block.
+  std::function<std::string()> renew;
+
+  std::string current_token() const { return renew ? renew() : token; }
 };
 
 }  // namespace tickrec::os

@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "os/openssl.hpp"
+#include "os/secrets.hpp"
 
 namespace tickrec::os {
 namespace {
@@ -17,6 +18,7 @@ using openssl::check;
 using openssl::Owned;
 
 constexpr size_t kSignatureBytes = 64;
+constexpr size_t kKeyBytes = 32;
 
 const unsigned char* unsigned_data(BytesView bytes) {
   return reinterpret_cast<const unsigned char*>(bytes.data());
@@ -67,6 +69,23 @@ Identity make_identity(BytesView name, X509* issuer, EVP_PKEY* issuer_key,
           })};
 }
 
+bool is_signed_by(EVP_PKEY* key, BytesView message, BytesView signature) {
+  const Owned<EVP_MD_CTX> context(EVP_MD_CTX_new());
+  check(EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, key) == 1,
+        "check a signature");
+  return EVP_DigestVerify(context.get(), unsigned_data(signature), signature.size(),
+                          unsigned_data(message), message.size()) == 1;
+}
+
+Bytes raw_key(const std::string& private_key, decltype(&EVP_PKEY_get_raw_public_key) get) {
+  Bytes raw(kKeyBytes, '\0');
+  size_t size = raw.size();
+  check(get(openssl::read_private_key(private_key).get(),
+            reinterpret_cast<unsigned char*>(raw.data()), &size) == 1,
+        "read a key");
+  return raw;
+}
+
 }  // namespace
 
 Identity make_authority() { return make_identity("tickrec cluster", nullptr, nullptr); }
@@ -106,13 +125,22 @@ Bytes sign(BytesView message, const std::string& private_key) {
 }
 
 bool verify(BytesView message, BytesView signature, const std::string& certificate) {
-  const auto signer = openssl::read_certificate(certificate);
-  const Owned<EVP_MD_CTX> context(EVP_MD_CTX_new());
-  check(EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr,
-                             X509_get0_pubkey(signer.get())) == 1,
-        "check a signature");
-  return EVP_DigestVerify(context.get(), unsigned_data(signature), signature.size(),
-                          unsigned_data(message), message.size()) == 1;
+  return is_signed_by(X509_get0_pubkey(openssl::read_certificate(certificate).get()), message,
+                      signature);
+}
+
+Bytes public_key_of(const std::string& private_key) {
+  return raw_key(private_key, EVP_PKEY_get_raw_public_key);
+}
+
+bool verify_with_key(BytesView message, BytesView signature, BytesView public_key) {
+  const Owned<EVP_PKEY> key(EVP_PKEY_new_raw_public_key(
+      EVP_PKEY_ED25519, nullptr, unsigned_data(public_key), public_key.size()));
+  return key != nullptr && is_signed_by(key.get(), message, signature);
+}
+
+Bytes derive_key(const std::string& private_key, BytesView purpose) {
+  return hmac_sha256(raw_key(private_key, EVP_PKEY_get_raw_private_key), purpose);
 }
 
 }  // namespace tickrec::os

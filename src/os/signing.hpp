@@ -25,5 +25,10 @@ Bytes certificate_digest(const std::string& certificate);
 
 Bytes sign(BytesView message, const std::string& private_key);
 bool verify(BytesView message, BytesView signature, const std::string& certificate);
+// A public key is 32 bytes.
+Bytes public_key_of(const std::string& private_key);
+bool verify_with_key(BytesView message, BytesView signature, BytesView public_key);
+// For one purpose, and unrelated to those for any other.
+Bytes derive_key(const std::string& private_key, BytesView purpose);
 
 }  // namespace tickrec::os

@@ -19,6 +19,11 @@ TcpNetwork::~TcpNetwork() = default;
 
 Task<Bytes> TcpNetwork::call(Address to, Bytes request, Duration timeout, Lane lane) {
   limits::check_bytes("the request", request.size(), limits::kMessageBytes);
+  if (credentials_.renew) {
+    // Calls that are under way keep their connections until they end.
+    const std::string newest = credentials_.renew();
+    if (std::exchange(token_, newest) != newest) peers_.clear();
+  }
   const Time deadline = loop_.now() + timeout;
   const std::shared_ptr<Peer> peer = peer_for(to, lane, false);
   const bool has_rested = peer->has_rested();

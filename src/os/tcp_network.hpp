@@ -55,6 +55,7 @@ class TcpNetwork : public Network {
   boost::asio::io_context& io_;
   Loop& loop_;
   const Credentials credentials_;
+  std::string token_ = credentials_.token;  // The one that `peers_` have shown.
   const ConnectionChecks checks_;
   Revocations revocations_{credentials_};
   const std::unique_ptr<Resolver> resolver_;

@@ -59,8 +59,8 @@ TcpNetwork::Peer::Peer(TcpNetwork& network, Address address, Lane lane, bool alw
       Connection::Callbacks{[this](uint32_t id, Bytes reply) { on_reply(id, std::move(reply)); },
                             [this](const Error& error) { give_up(error); }});
   connection_->limit_frames(limits::kMessageBytes);
-  connection_->send(kGreetingId, fmt::format("{}{:c}{}", kProtocolName, char{kWireVersion},
-                                             network.credentials_.token));
+  connection_->send(kGreetingId,
+                    fmt::format("{}{:c}{}", kProtocolName, char{kWireVersion}, network.token_));
 }
 
 TcpNetwork::Peer::~Peer() { unanswered_ == 0 ? connection_->reset() : connection_->close(); }

@@ -13,8 +13,8 @@
 namespace tickrec::protocol {
 namespace {
 
-constexpr std::array<std::string_view, 5> kRoleNames{"room", "engineer", "operator", "server",
-                                                     "monitor"};
+constexpr std::array<std::string_view, 7> kRoleNames{"room",    "engineer", "operator", "server",
+                                                     "monitor", "viewer",   "signer"};
 constexpr std::string_view kTokenPrefix = "tickrec1-";
 constexpr size_t kSessionNonceBytes = 10;
 constexpr size_t kVerifiedTokens = 100'000;
@@ -27,11 +27,13 @@ struct SignedClaims {
   Bytes claims;
   Bytes signature;
   Caller caller;
+  std::string signer;  // Its token, unless the cluster's own key has signed this.
 };
 
 SignedClaims split_token(std::string_view token) {
   if (token.empty()) {
-    fail(Cause::kDenied, "no token was given; use a settings file from 'tickrec token'");
+    fail(Cause::kDenied,
+         "no token was given; use a settings file from 'tickrec token', or run 'tickrec login'");
   }
   try {
     if (!token.starts_with(kTokenPrefix)) fail(Cause::kInvalid, "wrong prefix");
@@ -41,6 +43,7 @@ SignedClaims split_token(std::string_view token) {
     ByteReader in(parts.claims);
     parts.caller = {std::string(in.sized()), std::string(in.sized()), parse_role(in.sized()),
                     in.fixed<int64_t>()};
+    if (!in.done()) parts.signer = std::string(kTokenPrefix) + to_hex(in.sized());
     return parts;
   } catch (const Error&) {
     fail(Cause::kDenied, "the token is malformed; check that all of it was copied");
@@ -49,6 +52,38 @@ SignedClaims split_token(std::string_view token) {
 
 // The prefix keeps a token's signature from being of use as a certificate's, and the reverse.
 Bytes to_sign(BytesView claims) { return Bytes(kTokenPrefix).append(claims); }
+
+std::string sign_token(const Caller& caller, const std::string& key, std::string_view signer) {
+  check_text("the name", caller.name, limits::kNameBytes);
+  Bytes claims;
+  ByteWriter fields(claims);
+  fields.sized(caller.token_id);
+  fields.sized(caller.name);
+  fields.sized(role_name(caller.role));
+  fields.fixed(caller.expires_unix_ms);
+  if (!signer.empty()) fields.sized(from_hex(signer.substr(kTokenPrefix.size())));
+  Bytes token;
+  ByteWriter(token).sized(claims);
+  return std::string(kTokenPrefix) + to_hex(token + os::sign(to_sign(claims), key));
+}
+
+void require_genuine(bool is_genuine) {
+  if (!is_genuine) fail(Cause::kDenied, "the token is not from this cluster");
+}
+
+Caller verify_directly(const SignedClaims& parts, const std::string& authority) {
+  require_genuine(parts.signer.empty() &&
+                  os::verify(to_sign(parts.claims), parts.signature, authority));
+  return parts.caller;
+}
+
+bool is_within(Role role, std::string_view highest) {
+  for (const Role step : {Role::kViewer, Role::kEngineer, Role::kOperator}) {
+    if (step == role) return true;
+    if (role_name(step) == highest) break;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -59,7 +94,7 @@ Role parse_role(std::string_view name) {
     if (boost::iequals(kRoleNames[index], name)) return static_cast<Role>(index + 1);
   }
   fail(Cause::kInvalid, "'{}' is not a role; choose from {}", printable(name),
-       fmt::join(kRoleNames, ", "));
+       fmt::join(kRoleNames.begin(), kRoleNames.end() - 1, ", "));
 }
 
 void Caller::require(Roles roles, std::string_view action) const {
@@ -88,16 +123,35 @@ SessionId new_session_id(std::string_view writer_name, os::Random& random) {
 }
 
 std::string make_token(const Caller& caller, const std::string& authority_key) {
-  check_text("the name", caller.name, limits::kNameBytes);
-  Bytes claims;
-  ByteWriter fields(claims);
-  fields.sized(caller.token_id);
-  fields.sized(caller.name);
-  fields.sized(role_name(caller.role));
-  fields.fixed(caller.expires_unix_ms);
-  Bytes token;
-  ByteWriter(token).sized(claims);
-  return std::string(kTokenPrefix) + to_hex(token + os::sign(to_sign(claims), authority_key));
+  return sign_token(caller, authority_key, "");
+}
+
+std::string signer_name(Role highest, const std::string& private_key) {
+  return fmt::format("{} {}", role_name(highest), to_hex(os::public_key_of(private_key)));
+}
+
+std::string make_token(const Caller& caller, const Signer& signer) {
+  std::ignore = split_token(signer.token);
+  return sign_token(caller, signer.private_key, signer.token);
+}
+
+Caller verify_token(std::string_view token, const std::string& authority) {
+  const SignedClaims parts = split_token(token);
+  if (parts.signer.empty()) return verify_directly(parts, authority);
+  const Caller signer = verify_directly(split_token(parts.signer), authority);
+  const size_t space = signer.name.find(' ');
+  require_genuine(signer.role == Role::kSigner && space != std::string::npos);
+  require_genuine(os::verify_with_key(to_sign(parts.claims), parts.signature,
+                                      from_hex(signer.name.substr(space + 1))));
+  Caller caller = parts.caller;
+  if (!is_within(caller.role, signer.name.substr(0, space)) ||
+      caller.name.find('@') == std::string::npos) {
+    fail(Cause::kDenied, "this sign-in may not give the role {}, or that name",
+         role_name(caller.role));
+  }
+  caller.expires_unix_ms = std::min(caller.expires_unix_ms, signer.expires_unix_ms);
+  caller.signer_id = signer.token_id;
+  return caller;
 }
 
 std::string printed_token_id(const std::string& token_id, std::string_view authority) {
@@ -129,13 +183,8 @@ std::string parse_token_id(std::string_view text, std::string_view authority) {
 Caller read_token(std::string_view token) { return split_token(token).caller; }
 
 Gatekeeper::Gatekeeper(const os::Loop& clock, const std::string& authority)
-    : Gatekeeper(clock, [authority](const std::string& token) {
-        const SignedClaims parts = split_token(token);
-        if (!os::verify(to_sign(parts.claims), parts.signature, authority)) {
-          fail(Cause::kDenied, "the token is not from this cluster");
-        }
-        return parts.caller;
-      }) {
+    : Gatekeeper(clock,
+                 [authority](const std::string& token) { return verify_token(token, authority); }) {
   if (authority.empty()) {
     fail(Cause::kInvalid,
          "a server needs the setting 'authority'; give it the server.toml from 'tickrec init'");
@@ -152,6 +201,13 @@ Caller Gatekeeper::identify(const std::string& token, Call call) {
   auto known = verified_.find(token);
   if (known == verified_.end()) {
     if (verified_.size() >= kVerifiedTokens) verified_.clear();
+    if (verified_.size() >= sweep_at_) {
+      std::erase_if(verified_, [&](const auto& old) {
+        const Caller& caller = old.second.caller;
+        return !caller.signer_id.empty() && caller.expires_unix_ms < now_unix_ms();
+      });
+      sweep_at_ = 2 * verified_.size();
+    }
     known = verified_.emplace(token, Verified{verify_(token)}).first;
   }
   known->second.last_shown = clock_.now();
@@ -160,12 +216,18 @@ Caller Gatekeeper::identify(const std::string& token, Call call) {
 }
 
 void Gatekeeper::require_good(const Caller& caller, Call call) const {
-  const bool revoked = revoked_.contains(caller.token_id);
+  const bool has_signed_in = !caller.signer_id.empty();
+  const bool revoked =
+      revoked_.contains(caller.token_id) || (has_signed_in && revoked_.contains(caller.signer_id));
   const bool brings_time = call == Call::kMayBringTheTime && caller.role == Role::kServer;
   const int64_t unix_ms = brings_time ? std::min(now_unix_ms(), clock_.unix_ms()) : now_unix_ms();
   if (revoked || unix_ms >= caller.expires_unix_ms) {
-    fail(Cause::kDenied, "the token of '{}' {}; ask an operator for a new one from 'tickrec token'",
-         printable(caller.name), revoked ? "was revoked" : "has expired");
+    fail(Cause::kDenied, "the token of '{}' {}; {}",
+         printable(caller.role == Role::kSigner ? "the gateways' sign-in" : caller.name),
+         revoked ? "was revoked" : "has expired",
+         has_signed_in || caller.role == Role::kSigner
+             ? "sign in again, in the page or with 'tickrec login'"
+             : "ask an operator for a new one from 'tickrec token'");
   }
 }
 

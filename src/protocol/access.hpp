@@ -22,6 +22,8 @@ enum class Role : uint8_t {
   kOperator = 3,  // An engineer who may also change the cluster.
   kServer = 4,    // A recorder, gateway or worker.
   kMonitor = 5,   // Reads metrics, and nothing else.
+  kViewer = 6,    // Reads and re-runs, and changes nothing.
+  kSigner = 7,    // See Signer. Its bearer may only renew a sign-in.
 };
 
 std::string_view role_name(Role role);
@@ -38,10 +40,17 @@ class Roles {
   unsigned bits_ = 0;
 };
 
+// Whoever may record or make marks.
 constexpr Roles kAnyone{Role::kRoom, Role::kEngineer, Role::kOperator, Role::kServer};
-constexpr Roles kReaders{Role::kEngineer, Role::kOperator, Role::kServer};
-constexpr Roles kMonitors{Role::kEngineer, Role::kOperator, Role::kServer, Role::kMonitor};
+// These two have viewers, and so are only for calls that change nothing.
+constexpr Roles kRoomsAndReaders{Role::kRoom, Role::kEngineer, Role::kOperator, Role::kServer,
+                                 Role::kViewer};
+constexpr Roles kReaders{Role::kEngineer, Role::kOperator, Role::kServer, Role::kViewer};
+constexpr Roles kEditors{Role::kEngineer, Role::kOperator, Role::kServer};
+constexpr Roles kMonitors{Role::kEngineer, Role::kOperator, Role::kServer, Role::kMonitor,
+                          Role::kViewer};
 constexpr Roles kPeople{Role::kEngineer, Role::kOperator};
+constexpr Roles kPeopleAndViewers{Role::kEngineer, Role::kOperator, Role::kViewer};
 constexpr Roles kOperators{Role::kOperator};
 constexpr Roles kServers{Role::kServer};
 
@@ -53,6 +62,7 @@ struct Caller {
   int64_t expires_unix_ms = 0;
   os::Time gives_up = os::kNever;  // On the call that is being answered.
   os::Time arrived = os::kNever;   // That call, on this machine.
+  std::string signer_id;           // Of a token from a sign-in. Revoking that ends this too.
 
   // Throws kDenied unless this caller has one of `roles`. `action` completes "may not ...".
   void require(Roles roles, std::string_view action) const;
@@ -81,6 +91,16 @@ constexpr std::chrono::days kMachineTokenLife(730);
 
 // Signs with the cluster's private key (PEM).
 std::string make_token(const Caller& caller, const std::string& authority_key);
+// A key with which gateways make tokens for people who have signed in, and for nobody else.
+struct Signer {
+  std::string token;  // By the cluster's key. Its name is the highest role, and the public key.
+  std::string private_key;
+};
+std::string signer_name(Role highest, const std::string& private_key);
+// The name must have an @, which keeps it apart from those of rooms.
+std::string make_token(const Caller& caller, const Signer& signer);
+// Throws kDenied for a forgery. It may have expired, or been revoked.
+Caller verify_token(std::string_view token, const std::string& authority);
 // What a token claims, unverified: for its own bearer. Throws kDenied if it is malformed.
 Caller read_token(std::string_view token);
 
@@ -136,6 +156,7 @@ class Gatekeeper {
   Verify verify_;
   std::string authority_;
   std::map<std::string, Verified> verified_;
+  size_t sweep_at_ = 0;  // The size of that at which expired sign-ins leave it.
   std::set<std::string> revoked_;
 };
 

@@ -65,6 +65,11 @@ os::Credentials Authority::issue(os::Host& host, const std::string& name, Role r
   return credentials;
 }
 
+Signer Authority::issue_signer(os::Host& host, Role highest) const {
+  const std::string key = os::make_authority().private_key;
+  return {issue(host, signer_name(highest, key), Role::kSigner, kMachineTokenLife).token, key};
+}
+
 std::vector<Bytes> Authority::revoked_certificates() const {
   std::vector<Bytes> digests;
   std::istringstream list(exists(folder_ / kRevokedFile) ? read_file(folder_ / kRevokedFile) : "");

@@ -22,6 +22,9 @@ class Authority {
   os::Credentials issue(os::Host& host, const std::string& name, Role role,
                         std::chrono::milliseconds life) const;
 
+  Signer issue_signer(os::Host& host, Role highest) const;
+  const std::string& certificate() const { return identity_.certificate; }
+
   // `order` must start unlike a token or a certificate.
   Bytes sign(BytesView order) const { return os::sign(order, identity_.private_key); }
   // Credentials that are issued from now on do not trust this certificate.

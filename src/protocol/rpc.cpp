@@ -267,7 +267,8 @@ os::Task<Bytes> Server::answer(std::string token, Bytes request, os::Duration wa
     Caller caller = gatekeeper_.identify(token, kind_of_call(name));
     caller.arrived = loop_.now() - waited;
     if (timeout) caller.gives_up = loop_.now() + *timeout - waited;
-    if (!rate_limit_.admit(caller.token_id, kPeople.has(caller.role) ? kCostForPeople : 1)) {
+    if (!rate_limit_.admit(caller.token_id,
+                           kPeopleAndViewers.has(caller.role) ? kCostForPeople : 1)) {
       fail(Cause::kUnavailable, "the token of '{}' has made too many calls; slow down",
            printable(caller.name));
     }

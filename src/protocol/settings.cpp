@@ -104,13 +104,15 @@ struct Key {
 constexpr bool kServers = true;
 
 // clang-format off
-const std::array<Key, 28> kKeys{{
+const std::array<Key, 30> kKeys{{
     {{"gateways", "HOST:PORT of one or more gateways"},
      [](Settings& s, Text t) { s.gateways = addresses(t); }, Form::kList},
     {{"recorders", "HOST:PORT of a few recorders, through which marks and the rest are found"},
      [](Settings& s, Text t) { s.recorders = addresses(t); }, Form::kList},
     {{"token", "Who this is, from 'tickrec token'"},
      [](Settings& s, Text t) { s.credentials.token = t; }},
+    {{"login", "The file in which 'tickrec login' keeps a token, if none is given"},
+     [](Settings& s, Text t) { s.login = folder_from(t); }, Form::kPath},
     {{"authority", "The cluster's certificate (PEM)"},
      [](Settings& s, Text t) { s.credentials.authority = t; }},
     {{"certificate", "A server's certificate (PEM)", kServers},
@@ -134,6 +136,8 @@ const std::array<Key, 28> kKeys{{
      [](Settings& s, Text t) { s.http = address(t); }},
     {{"web_url", "Where people open the web page, for links (default: at each gateway)", kServers},
      [](Settings& s, Text t) { s.web_url = page_from(t); }},
+    {{"sign_in", "A gateway's file from 'tickrec provider'", kServers},
+     [](Settings& s, Text t) { s.sign_in = folder_from(t); }, Form::kPath},
     {{"data", "A server's own folder", kServers},
      [](Settings& s, Text t) { s.data = folder_from(not_empty(t)); }, Form::kPath},
     {{"cache", "A folder for what can be fetched again"},
@@ -205,9 +209,8 @@ bool names_a_cluster(const fs::path& file) {
 }
 
 fs::path choose_file(const std::map<std::string, std::string>& flags) {
-  if (flags.contains("config")) return flags.at("config");
-  if (std::string named = variable("TICKREC_CONFIG"); !named.empty()) return named;
-  const fs::path own = user_folder("XDG_CONFIG_HOME", ".config") / "tickrec.toml";
+  fs::path own = own_settings_file(flags);
+  if (is_given(flags, "config")) return own;
   fs::path local = default_cluster_folder() / "tickrec.toml";
   std::error_code ignored;
   const bool has_own = fs::exists(own, ignored);
@@ -297,6 +300,12 @@ Settings restore_settings(const std::map<std::string, std::string>& given) {
     if (given.contains(name)) set_key(settings, key, given.at(name), name);
   }
   return settings;
+}
+
+fs::path own_settings_file(const std::map<std::string, std::string>& flags) {
+  if (flags.contains("config")) return flags.at("config");
+  if (std::string named = variable("TICKREC_CONFIG"); !named.empty()) return named;
+  return user_folder("XDG_CONFIG_HOME", ".config") / "tickrec.toml";
 }
 
 fs::path default_settings_file() { return choose_file({}); }

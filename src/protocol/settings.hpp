@@ -20,7 +20,8 @@ struct Settings {
   std::vector<os::Address> gateways;
   std::vector<os::Address> recorders;  // A few: any one leads to all the others.
   os::Credentials credentials;
-  std::string machine;  // The failure domain. The default is the same for all of a machine.
+  std::filesystem::path login;  // What `tickrec login` keeps. It stands in for a token.
+  std::string machine;          // The failure domain. The default is the same for all of a machine.
   std::string zone;
   unsigned copies = 3;
 
@@ -28,9 +29,10 @@ struct Settings {
   os::Address advertise;  // How others reach `listen`. Empty: see advertised().
   os::Address http;       // A gateway's web page and API; another server's metrics and health.
   std::string web_url;    // Where people open the web page, with no slash at its end. May be empty.
-  std::filesystem::path data;    // A server's own folder.
-  std::filesystem::path cache;   // Shared by a machine's uplinks and commands. Safe to delete.
-  std::filesystem::path unsent;  // Where a machine's uplinks keep what they could not send.
+  std::filesystem::path sign_in;  // A gateway's file from `tickrec provider`.
+  std::filesystem::path data;     // A server's own folder.
+  std::filesystem::path cache;    // Shared by a machine's uplinks and commands. Safe to delete.
+  std::filesystem::path unsent;   // Where a machine's uplinks keep what they could not send.
   uint64_t budget_bytes = 10'000'000'000;
   double mark_share = 0.5;
   double start_share = 1;
@@ -73,6 +75,8 @@ Settings restore_settings(const std::map<std::string, std::string>& given);
 
 // The one that load_settings() reads if no flag names one. Empty if there is none.
 std::filesystem::path default_settings_file();
+// The same, but never that of `tickrec up`, and whether or not it exists.
+std::filesystem::path own_settings_file(const std::map<std::string, std::string>& flags);
 // Where `tickrec up` keeps a cluster unless it is told otherwise.
 std::filesystem::path default_cluster_folder();
 

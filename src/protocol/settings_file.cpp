@@ -25,14 +25,18 @@ std::string as_typed(const toml::node& node) {
 }  // namespace
 
 std::vector<SettingLine> read_settings_file(const std::filesystem::path& path) {
+  return parse_settings(read_file(path), path.native());
+}
+
+std::vector<SettingLine> parse_settings(std::string_view text, std::string_view origin) {
   std::vector<SettingLine> lines;
   try {
-    for (const auto& [key, node] : toml::parse(read_file(path))) {
+    for (const auto& [key, node] : toml::parse(text)) {
       lines.push_back(
           {std::string(key.str()), as_typed(node), node.source().begin.line, node.is_array()});
     }
   } catch (const toml::parse_error& error) {
-    fail(Cause::kInvalid, "{}:{}: this is not valid TOML in UTF-8: {}", printable(path.native()),
+    fail(Cause::kInvalid, "{}:{}: this is not valid TOML in UTF-8: {}", printable(origin),
          error.source().begin.line, printable(error.description()));
   }
   return lines;

@@ -18,6 +18,7 @@ struct SettingLine {
 };
 // Throws kInvalid, with the line.
 std::vector<SettingLine> read_settings_file(const std::filesystem::path& path);
+std::vector<SettingLine> parse_settings(std::string_view text, std::string_view origin);
 
 // What one person or machine needs to join a cluster.
 struct Membership {

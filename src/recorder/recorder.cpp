@@ -125,7 +125,7 @@ class Recorder::Service {
     counters["copied_holds"] = repairer_->copied_holds();
     for (const Caller& caller : gatekeeper_.expiring_within(protocol::kExpiryNotice)) {
       const auto role = static_cast<uint32_t>(caller.role);
-      if (protocol::kPeople.has(caller.role) ||
+      if (protocol::kPeopleAndViewers.has(caller.role) || caller.role == protocol::Role::kSigner ||
           std::ranges::count(usage.expiring(), role, &protocol::ExpiringToken::role) > 0)
         continue;
       protocol::ExpiringToken& token = *usage.add_expiring();
@@ -286,7 +286,7 @@ class Recorder::Service {
     using protocol::kReaders;
     using protocol::kServers;
     server_.on<protocol::Ping>(
-        kAnyone, [this](const Caller& caller, const protocol::Ping& request) {
+        protocol::kRoomsAndReaders, [this](const Caller& caller, const protocol::Ping& request) {
           return request.own_boot() == boot_ ? answer_itself()
                                              : when_ready(caller, ping(caller, request));
         });
@@ -296,8 +296,8 @@ class Recorder::Service {
     route(kAnyone, &Service::offer_stripe);
     route(kAnyone, &Service::remake);
     route(kAnyone, &Service::append);
-    route(kAnyone, &Service::fetch);
-    route(kAnyone, &Service::pieces);
+    route(protocol::kRoomsAndReaders, &Service::fetch);
+    route(protocol::kRoomsAndReaders, &Service::pieces);
     route(kReaders, &Service::holds);
     route(kReaders, &Service::weigh);
     route(kReaders, &Service::tombstones);
@@ -363,7 +363,7 @@ class Recorder::Service {
   os::Task<Reply> when_ready(Caller caller, os::Task<Reply> answering) {
     if (!ready()) co_await opened_.wait_for(kOpenPatience);
     if (!ready()) fail(Cause::kUnavailable, "the recorder is checking its disk; try again soon");
-    if (protocol::kPeople.has(caller.role)) co_await member_->revocations().catch_up();
+    if (protocol::kPeopleAndViewers.has(caller.role)) co_await member_->revocations().catch_up();
     // The call may have come before that.
     gatekeeper_.require_good(caller, protocol::Gatekeeper::Call::kMayBringTheTime);
     Reply reply = co_await answering;
@@ -541,7 +541,8 @@ class Recorder::Service {
   // Rooms may fetch too: an id cannot be guessed, and they can list only their own.
   Answer<protocol::Fetch> fetch(Caller caller, protocol::Fetch request) {
     const std::chrono::milliseconds deference(request.deference_ms());
-    if (protocol::kPeople.has(caller.role) && deference <= kDeferenceOfNewMarks) awaited_.note();
+    if (protocol::kPeopleAndViewers.has(caller.role) && deference <= kDeferenceOfNewMarks)
+      awaited_.note();
     std::vector<Bytes> contents = co_await fetches_.pass(
         store_->objects.read(to_ids<ObjectId>(request.ids())), deference, caller.gives_up);
     if (std::ranges::any_of(contents, &Bytes::empty))

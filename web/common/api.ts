@@ -1,11 +1,21 @@
 // Calls to the gateway that served this page. docs/api.md has the routes.
 import { sleep } from "./async";
 import { messageOf, toast } from "./dom";
+import {
+  beginSignIn,
+  endSignIn,
+  hasSignedIn,
+  isSameSignIn,
+  type Renew,
+  SIGN_IN_KEY,
+  signedInToken,
+} from "./renewal";
 import { address, type Params, ROOT } from "./router";
 
 const TOKEN_KEY = `tickrec.token${ROOT}`;
 const MOST_ATTEMPTS = 4;
 const RETRY_MS = 3000;
+const SIGN_IN_PATIENCE_MS = 30_000;
 
 export class ApiError extends Error {
   constructor(
@@ -53,7 +63,7 @@ export async function persist<T>(
 }
 
 export function hasToken(): boolean {
-  return Boolean(localStorage.getItem(TOKEN_KEY));
+  return Boolean(localStorage.getItem(TOKEN_KEY)) || hasSignedIn();
 }
 
 /** Takes the token alone, or with any of the settings file that `tickrec token` prints around it. */
@@ -62,7 +72,22 @@ function tokenIn(text: string): string {
 }
 
 export function keepToken(text: string): void {
+  endSignIn(renew);
   localStorage.setItem(TOKEN_KEY, tokenIn(text));
+}
+
+/** A call that needs no token. */
+export async function ask<T>(path: string, fields?: object): Promise<T> {
+  const init = fields ? { method: "POST", body: JSON.stringify(fields) } : {};
+  const signal = AbortSignal.timeout(SIGN_IN_PATIENCE_MS);
+  return (await (await request(path, {}, { ...init, signal }, "")).json().catch(noAnswer)) as T;
+}
+
+const renew: Renew = (body) => ask("sign-in/renew", body);
+
+export async function keepSignIn(key: string, renewal: string): Promise<void> {
+  await beginSignIn(key, renewal, renew);
+  localStorage.removeItem(TOKEN_KEY);
 }
 
 /**
@@ -90,8 +115,9 @@ function isRefused(token: string): Promise<boolean> {
 
 /** Tabs share the token, so one that went on would act for someone else. */
 export function onTokenOfAnotherTab(changed: () => void): void {
-  addEventListener("storage", ({ key }) => {
-    if (key === TOKEN_KEY || key === null) changed();
+  addEventListener("storage", ({ key, oldValue, newValue }) => {
+    const isAnother = key === SIGN_IN_KEY && !isSameSignIn(oldValue, newValue);
+    if (key === TOKEN_KEY || key === null || isAnother) changed();
   });
 }
 
@@ -105,8 +131,9 @@ export async function request(
   path: string,
   params: Params,
   init: RequestInit,
-  token = localStorage.getItem(TOKEN_KEY),
+  otherToken?: string,
 ): Promise<Response> {
+  const token = otherToken ?? (await signedInToken(renew)) ?? localStorage.getItem(TOKEN_KEY);
   const headers: HeadersInit = token ? { Authorization: `Bearer ${token}` } : {};
   for (let attempt = 1; ; attempt++) {
     const response = await fetch(address(`/api/v1/${path}`, params), { ...init, headers }).catch(

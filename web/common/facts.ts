@@ -4,6 +4,7 @@ import type { Watched } from "./async";
 import { h, toast } from "./dom";
 import { shortId, visible } from "./format";
 import type { Binding } from "./keys";
+import { onlyReads } from "./role";
 import type { Mark, Me } from "./types";
 
 /** The usual ones, which have keys. A status can be any text. */
@@ -166,7 +167,7 @@ export class FactsEditor {
       const [input, value] = [this.inputs[key], facts[key] ?? ""];
       if (this.drafts.get(key) === value) this.drafts.delete(key);
       const isDraft = this.drafts.has(key);
-      input.disabled = Boolean(released);
+      input.disabled = Boolean(released) || onlyReads();
       input.classList.toggle("unsaved", isDraft);
       input.title = isDraft ? "Not saved. Press Enter here to try again, or Escape to drop it" : "";
       if (isDraft || document.activeElement === input) continue;
@@ -188,6 +189,7 @@ export function statusChoices(): HTMLElement {
 }
 
 export function factKeys(me: Me, editor: () => FactsEditor | undefined): Binding[] {
+  if (onlyReads()) return [];
   return [
     { keys: ["a"], does: "Assign it to me", run: () => editor()?.save("owner", me.name) },
     {

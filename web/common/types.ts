@@ -8,6 +8,7 @@ export interface Steps {
 
 export interface Me {
   name: string;
+  role: string;
 }
 
 export interface Release {

@@ -4,6 +4,7 @@ import { poll, type Watched } from "../common/async";
 import { button, h, toast, userText } from "../common/dom";
 import { editsSent } from "../common/facts";
 import { dateTime, shortId } from "../common/format";
+import { onlyReads } from "../common/role";
 import { navigate } from "../common/router";
 import type { Mark, Release } from "../common/types";
 
@@ -27,7 +28,7 @@ function changeButton(
     if (element.isConnected) navigate(location.href, "replace");
   };
   const element = button(label.toLowerCase(), () => void run(), label);
-  return element;
+  return onlyReads() ? h("span", "") : element;
 }
 
 export function releaseButton(mark: Watched<Mark>): HTMLElement {

@@ -5,6 +5,7 @@ import { factKeys, FactsEditor, statusChoices } from "../common/facts";
 import { type Binding, bindKeys } from "../common/keys";
 import type { Visit } from "../common/router";
 import type { Mark, Me } from "../common/types";
+import { onlyReads } from "../common/role";
 import { actionsPanel } from "./actions";
 import { followRelease, releaseButton, releasedNotice } from "./bin";
 import { Camera } from "./camera";
@@ -137,7 +138,7 @@ export async function markView(id: string, me: Me, visit: Visit): Promise<HTMLEl
     mark,
     editor.element,
     button("", copyLink, "Copy link"),
-    patchChooser(scene),
+    ...(onlyReads() ? [] : [patchChooser(scene)]),
     releaseButton(mark),
   );
   if (missedStep) head.append(missedStepBanner(scene, missedStep));

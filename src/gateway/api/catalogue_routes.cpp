@@ -234,11 +234,11 @@ void add_catalogue_routes(http::Site& site, const Backend& backend) {
   std::vector<std::string> mark_search{"limit", "after", "usage", "group"};
   for (const FilterKey& key : filter_keys()) mark_search.emplace_back(key.name);
 
-  add("GET", "me", kAnyone, get_caller);
+  add("GET", "me", kRoomsAndReaders, get_caller);
   add("GET", "status", kReaders, get_status);
   add("GET", "marks", kReaders, get_marks, mark_search);
   add("GET", "marks/*", kReaders, get_mark);
-  add("PATCH", "marks/*", kReaders, edit_mark);
+  add("PATCH", "marks/*", kEditors, edit_mark);
   add("DELETE", "marks/*", protocol::kPeople, release_mark);
   add("POST", "marks/*/widen", protocol::kPeople, widen_mark);
   add("POST", "marks/*/restore", protocol::kPeople, restore_mark);

@@ -19,6 +19,9 @@ struct Backend {
 // Searching, describing and changing marks and sessions, and the operator's calls.
 void add_catalogue_routes(http::Site& site, const Backend& backend);
 void add_hook_routes(http::Site& site, const Backend& backend);
+// `sign_in` is null if there is none. `settings` is the text of a file for `tickrec login`.
+void add_sign_in_routes(http::Site& site, gateway::Gateway& gateway, sign_in::SignIn* sign_in,
+                        std::string settings);
 // What is inside a recording: timelines, screenshots and, through a worker, re-runs.
 void add_recording_routes(http::Site& site, const Backend& backend);
 // The `drops` of `tickrec show --json`. Null if they cannot be had soon, since the rest of an

@@ -93,8 +93,10 @@ os::Task<protocol::TestHook::Reply> Hooks::test(protocol::Caller caller,
 void Hooks::warn(protocol::GetStatus::Reply& status) const {
   const int64_t now_unix_ms = proposer_.feed().clock().unix_ms();
   for (const protocol::HookState& hook : index_.hooks()) {
-    const std::chrono::milliseconds failing(now_unix_ms - hook.failing_since_unix_ms());
-    if (hook.is_gone() || (hook.retrying() > 0 && failing >= kFailingLong)) {
+    const std::chrono::milliseconds failing(now_unix_ms - (hook.failure().empty()
+                                                               ? hook.waiting_since_unix_ms()
+                                                               : hook.failing_since_unix_ms()));
+    if (hook.is_gone() || (hook.waiting() > 0 && failing >= kFailingLong)) {
       status.add_warnings(fmt::format("hook {} has been failing for {}; see 'tickrec hook list'",
                                       to_hex(hook.id()), format_duration(failing)));
     }

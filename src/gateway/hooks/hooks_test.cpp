@@ -128,6 +128,17 @@ TEST_F(Webhooks, WaitOutAnOutageQuietlyAndSaySo) {
   EXPECT_THAT(warnings(), Not(Contains(HasSubstr("hook"))));
 }
 
+TEST_F(Webhooks, AreSaidToFailThoughNoGatewayLivesToSeeIt) {
+  add_hook(always({.after = 1h}));
+  save_marks(1);
+  for (int round = 0; round < 8; ++round) {
+    universe.run_for(10s);
+    for (const char* name : {"east", "west"}) start_courier(name);
+  }
+  universe.run_for(2 * kSettle);
+  EXPECT_THAT(warnings(), Contains(HasSubstr("has been failing")));
+}
+
 TEST_F(Webhooks, GoPastAnEventThatIsRefusedAndKeepTryingIt) {
   std::string refused;
   const Receiver& receiver = add_hook([&](const std::string&, const std::string& mark) {

@@ -19,7 +19,7 @@ IntervalWorkers for_intervals(const Trial& trial, const protocol::Settings& sett
   IntervalWorkers workers{.credentials = settings.credentials,
                           .find = std::bind_front(find, settings),
                           .most_plays = options.most_plays};
-  workers.query.set_token(settings.credentials.token);
+  workers.query.set_token(settings.credentials.current_token());
   workers.query.set_urgency(options.urgency);
   workers.query.set_is_cold(options.is_cold);
   TrialRequest terms = request_for(recording, trial);
@@ -49,9 +49,10 @@ ShareWorkers for_shares(const protocol::Settings& settings, const ClusterRecordi
                         .is_able = std::not_fn(gives_older_verdicts),
                         .avoided_machines = options.avoided_machines,
                         .fills_lines = false}};
-  workers.queries_for = [&recording, token = settings.credentials.token,
+  workers.queries_for = [&recording, credentials = settings.credentials,
                          is_cold = options.is_cold](const Trial& proof) {
-    protocol::Query common = query_for(request_for(recording, proof), proof, token);
+    protocol::Query common =
+        query_for(request_for(recording, proof), proof, credentials.current_token());
     common.set_is_cold(is_cold);
     return [common = std::move(common)](Bytes share) {
       TrialRequest more;

@@ -110,7 +110,7 @@ std::optional<Summary> Workers::run(ClusterRecording& recording, const Trial& tr
 std::optional<Summary> Workers::run_in_segments(ClusterRecording& recording, const Trial& trial) {
   const WindowJob window(recording, trial, options_.most_pieces);
   protocol::Query query;
-  query.set_token(settings_.credentials.token);
+  query.set_token(settings_.credentials.current_token());
   query.set_is_cold(options_.is_cold);
   const schedule::Dealt dealt = real_.run(scheduler_.deal(query, window.job(), choice_));
   choice_.probed.clear();
@@ -145,7 +145,7 @@ Summary Workers::run_whole(ClusterRecording& recording, const Trial& trial) {
   const os::Duration work =
       time_to_open(recording, trial.steps) + plays * recording.time_to_play(trial.steps.count());
   protocol::Query query =
-      query_for(request_for(recording, trial), trial, settings_.credentials.token);
+      query_for(request_for(recording, trial), trial, settings_.credentials.current_token());
   query.set_work_ms(std::clamp<int64_t>(work / 1ms, 1, UINT32_MAX));
   query.set_is_cold(options_.is_cold);
   if (trial.prove) query.set_urgency(protocol::Query::BATCH);

@@ -27,7 +27,7 @@ std::vector<SearchedPiece> Searchers::search(const std::vector<SweepPiece>& piec
   errands.query = [&](size_t place) {
     protocol::Query query;
     query.set_play(request_of(pieces[place]).SerializeAsString());
-    query.set_token(settings_.credentials.token);
+    query.set_token(settings_.credentials.current_token());
     return query;
   };
   errands.take = [&](size_t place, const schedule::Dealt& dealt) {

@@ -41,6 +41,8 @@ Core::Core(os::Host& host, protocol::Gatekeeper& gatekeeper, protocol::Gateways&
 os::Task<> Core::admit(protocol::Caller caller, const protocol::Query& query) {
   co_await attendant_.require_in_touch();
   gatekeeper_.require_good(caller);
+  if (!query.play().empty() || !query.body().empty())
+    caller.require(protocol::kEditors, "send a play or a patch to a worker");
   if (!query.play().empty() && gatekeeper_.identify(query.token()).token_id != caller.token_id)
     fail(Cause::kDenied, "a play must come with its caller's own token");
 }

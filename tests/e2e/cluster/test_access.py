@@ -18,10 +18,12 @@ from recordings import Recorded, wait_for_step
 from wire import ANSWERED, DENIED, Caller, endpoint
 
 ROLES = {"room", "engineer", "operator", "server"}
-READERS = ROLES - {"room"}
+EDITORS = ROLES - {"room"}
+READERS = EDITORS | {"viewer"}
 ALLOWED = {
     "recorder": {
-        "Ping": ROLES, "ListHolds": READERS, "WeighMarks": READERS, "ConfirmHolds": {"server"},
+        "Ping": ROLES | READERS, "ListHolds": READERS, "WeighMarks": READERS,
+        "ConfirmHolds": {"server"},
         "CopyHolds": {"server"}, "CopySession": {"server"}, "DropSpares": {"server"},
         "Place": ROLES, "Find": READERS, "Survey": READERS, "Gossip": {"server"},
         "Announce": {"server"}, "AskRegistrar": {"server"}, "SurveyArc": {"server"},
@@ -38,14 +40,16 @@ ALLOWED = {
     "gateway": {
         "Place": ROLES, "LocateMark": READERS, "LocateSteps": READERS, "SearchMarks": READERS,
         "DescribeMark": READERS, "SearchSessions": READERS, "DescribeSession": READERS,
-        "EditMark": READERS, "GetStatus": READERS, "ListWorkers": READERS,
+        "EditMark": EDITORS, "GetStatus": READERS, "ListWorkers": READERS,
         "ReleaseMarks": {"engineer", "operator"}, "Drain": {"operator"},
         "ReleaseMatching": {"engineer", "operator"}, "RestoreMarks": {"engineer", "operator"},
-        "GetVersion": READERS, "NoteSaved": READERS, "Find": READERS,
+        "GetVersion": READERS, "NoteSaved": EDITORS, "Find": READERS,
         "RevokeToken": {"operator"}, "Inventory": {"server"}, "Roster": {"server"},
         "Enlist": {"server"}, "ListForgotten": {"server"}, "ledger.NameWitnesses": {"server"},
         "Bundle": {"server"}, "Attend": {"server"},
-        "ListRules": READERS, "ChangeRule": {"engineer", "operator"}},
+        "ListRules": READERS, "ChangeRule": {"engineer", "operator"},
+        "ListHooks": {"operator"}, "ChangeHook": {"operator"}, "TestHook": {"operator"},
+        "RenewToken": set()},
     "worker": {"Query": READERS, "Probe": READERS, "StillWaiting": READERS, "Verify": {"server"}},
 }
 
@@ -56,12 +60,32 @@ def cluster(make_cluster):
 
 
 def test_each_role_may_make_its_own_calls_and_no_other(cluster):
-    for role in ROLES:
+    for role in ROLES | READERS:
         token = issue(cluster, role)["token"]
         for kind, calls in ALLOWED.items():
             caller = connect(cluster.servers[f"{kind}-1"], token)
             admitted = {name for name in calls if caller.call(name)[0] != DENIED}
             assert admitted == {name for name, roles in calls.items() if role in roles}, role
+
+
+def test_a_viewer_reads_everything_and_changes_nothing(cluster, tmp_path):
+    room = Recorded(cluster, 100, steps=200)
+    [mark], token = room.marks, issue(cluster, "viewer")["token"]
+    for words in (["status"], ["marks"], ["sessions"], ["show", mark], ["show", room.session],
+                  ["rerun", mark], ["rerun", room.session, "--step=50"],
+                  ["rule", "list"], ["export", mark, "-o", tmp_path / "a.tickrec"]):
+        cluster.tickrec(*words, "--token", token)
+    for words in (["edit", mark, "--owner=me"], ["release", mark], ["release", "--undo", mark],
+                  ["mark", room.session], ["import", tmp_path / "a.tickrec"]):
+        refused = cluster.tickrec(*words, "--token", token, code=COULD_NOT_RUN)
+        assert "has the role viewer" in refused.stderr, words
+    recorder = connect(cluster.recorders[0], token)
+    for call in ("Store", "Keep", "Append", "Borrow", "OfferStripe", "Remake"):
+        assert recorder.call(call)[0] == DENIED, call
+    worker = connect(cluster.workers[0], token)
+    assert worker.call("Query", {4: b"a library"})[0] == DENIED
+    assert worker.call("Query", {10: b"a play", 11: token.encode()})[0] == DENIED
+    assert cluster.json("marks")["total"] == 1
 
 
 def test_nobody_else_can_spoil_a_rooms_session_or_mark(cluster):

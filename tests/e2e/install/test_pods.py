@@ -48,7 +48,7 @@ def studio(tmp_path_factory):
     try:
         studio = Studio(lan)
         studio.desk.shell(re.search(r"^ *R=.*?tickrec init .*?[^\\]$", GUIDE, re.M | re.S)[0])
-        for name, file in re.findall(r"create secret generic (\S+) --from-file=(\S+)", GUIDE):
+        for name, file in re.findall(r"secret generic (\S+) --from-file=(studio/\S+)", GUIDE):
             studio.create_secret(name, studio.desk.folder / file)
         studio.apply(NODES)
         studio.wait_whole()

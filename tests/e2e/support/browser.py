@@ -1,5 +1,6 @@
 """Headless Chromium, driven as a user would drive it."""
 import os
+import shlex
 import shutil
 
 from selenium import webdriver
@@ -27,18 +28,31 @@ return image.complete && image.naturalWidth > 0 && canvas.toDataURL();
 """
 
 
+class DriverService(Service):
+    def __del__(self):
+        """Selenium's would shut down whichever driver has the port by now."""
+
+
 class Browser:
     """Elements are named by CSS selectors, and waited for."""
 
-    def __init__(self, profile):
+    def __init__(self, profile, enter=()):
+        """`enter` is a command that runs it on a machine of a Lan."""
         options = webdriver.ChromeOptions()
         options.binary_location = shutil.which("chromium")
+        if enter:
+            starter = profile.with_suffix(".sh")
+            starter.write_text(f'#!/bin/sh\nexec {shlex.join(enter)} chromium --no-sandbox "$@"\n')
+            starter.chmod(0o755)
+            options.binary_location = str(starter)
+            options.add_argument("--remote-debugging-pipe")
+            options.accept_insecure_certs = True
         options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
         as_root = ["--no-sandbox"] if os.geteuid() == 0 else []  # It will not start otherwise.
         for flag in [*FLAGS, *as_root, f"--user-data-dir={profile}"]:
             options.add_argument(flag)
         # The port that Selenium would pick may go to another program before the driver listens.
-        service = Service(shutil.which("chromedriver"), port=free_ports() + 99)
+        service = DriverService(shutil.which("chromedriver"), port=free_ports() + 99)
         self.driver = webdriver.Chrome(service=service, options=options)
 
     def all(self, selector):

@@ -1,5 +1,6 @@
 """A webhook receiver and a sign-in provider from npm, which tests/e2e/outsiders wraps."""
 import fcntl
+import json
 from pathlib import Path
 
 from harness import SOURCE, Program, run, wait_until
@@ -19,6 +20,11 @@ def start_node(folder, script, *arguments, enter=()):
     return Program(folder, Path(script).stem, words, None).start()
 
 
+def replace(file, text):
+    file.with_name("next").write_text(text)
+    file.with_name("next").replace(file)
+
+
 class Receiver:
     """Each hook has a path of its own, which is its name."""
 
@@ -33,8 +39,7 @@ class Receiver:
         return added["id"]
 
     def answer(self, name, status):
-        (self.folder / "next").write_text(str(status))
-        (self.folder / "next").replace(self.folder / f"{name}.answer")
+        replace(self.folder / f"{name}.answer", str(status))
 
     def requests(self, name):
         return [each for each in self.program.events("request") if each["path"] == f"/{name}"]
@@ -51,6 +56,39 @@ class Receiver:
             events = [each["data"] for each in self.taken(name) if each["type"] == kind]
             return len(events) >= count and events
         return wait_until(enough, f"{name} has taken {count} {kind}")
+
+    def close(self):
+        self.program.kill()
+
+
+class Provider:
+    """`pages` are the web pages to which it may send a browser back."""
+
+    SECRET = "s3cret: +/%"
+
+    def __init__(self, folder, pages, host="127.0.0.1", **where):
+        self.folder, self.accounts = folder, {}
+        client = {"client_id": "tickrec", "client_secret": self.SECRET,
+                  "redirect_uris": [f"{page}/signed-in" for page in pages]}
+        self.program = start_node(folder, "provider.js", host, folder, json.dumps(client), **where)
+        self.issuer = self.program.wait_for("listening")[0]["issuer"]
+
+    def put(self, name, *groups, **claims):
+        self.accounts[name] = {"email": f"{name}@larkspur.example", "groups": groups,
+                               "email_verified": True, **claims}
+        replace(self.folder / "accounts.json", json.dumps(self.accounts))
+
+    def misbehave(self, fault):
+        replace(self.folder / "fault", fault)
+
+    def refreshes(self):
+        return [each["status"] for each in self.program.events("refresh_token")]
+
+    @staticmethod
+    def sign_in(browser, name):
+        """From a page of tickrec's that has the provider's button."""
+        browser.click("button.provider")
+        browser.find("input[name=login]").send_keys(name + "\n")
 
     def close(self):
         self.program.kill()

@@ -46,7 +46,9 @@ class Pod:
 
     def volume(self, volume):
         if "secret" in volume:
-            return self.kubernetes.secrets[volume["secret"]["secretName"]]
+            secret = self.kubernetes.secrets.get(volume["secret"]["secretName"])
+            assert secret or volume["secret"].get("optional")
+            return secret or self.machine.folder / volume["name"]
         if "hostPath" in volume:
             return self.kubernetes.folder / self.node / volume["hostPath"]["path"].lstrip("/")
         assert "emptyDir" in volume
@@ -56,6 +58,9 @@ class Pod:
         fields = {"metadata.name": self.name, "metadata.namespace": self.kubernetes.namespace,
                   "spec.nodeName": self.node, "status.podIP": self.machine.ip}
         known = {}
+        for source in (each["configMapRef"] for each in container.get("envFrom", [])):
+            assert source["name"] in self.kubernetes.config_maps or source.get("optional")
+            known.update(self.kubernetes.config_maps.get(source["name"], {}))
         for each in container.get("env", []):
             known[each["name"]] = (
                 fields[each["valueFrom"]["fieldRef"]["fieldPath"]] if "valueFrom" in each
@@ -147,14 +152,15 @@ class Kubernetes:
 
     def __init__(self, lan):
         self.lan, self.folder, self.hosts = lan, lan.folder, lan.folder / "hosts"
-        self.desk, self.pods, self.secrets = lan.add("desk"), {}, {}
+        self.desk, self.pods, self.secrets, self.config_maps = lan.add("desk"), {}, {}, {}
+        self.outside = {}  # The addresses of other names that its DNS knows.
         kustomization = yaml.safe_load((FOLDER / "kustomization.yaml").read_text())
         self.namespace = kustomization["namespace"]
         self.objects = manifests(*kustomization["resources"])
 
     def create_secret(self, name, file):
         self.secrets[name] = self.folder / f"secret-{name}"
-        self.secrets[name].mkdir()
+        self.secrets[name].mkdir(exist_ok=True)
         shutil.copy(file, self.secrets[name])
 
     def unpack_image(self, root):
@@ -170,7 +176,7 @@ class Kubernetes:
 
     def publish(self):
         """A pod has a name only under a headless service that selects it."""
-        lines = ["127.0.0.1 localhost"]
+        lines = ["127.0.0.1 localhost", *(f"{ip} {name}" for name, ip in self.outside.items())]
         for pod in (pod for pod in self.pods.values() if pod.subdomain):
             service = self.objects["Service", pod.subdomain]["spec"]
             if (service["clusterIP"] == "None"
