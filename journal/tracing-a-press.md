@@ -21,6 +21,7 @@ A first try was lost, since the machines had no `nft`.
 
 **The look-up waits for its own core, and not for the network.** The driver runs commands at low priority beside rooms. Of the slowest hundredth, nearly all were on a machine whose host had just taken most of it.
 A command takes 34 ms of processor time on one computer: a third is TLS, a third is the kernel, and no function has over 2 ms. Three of its connections were needless, since it asked for split points on another lane.
+The rest now resume the first one's TLS session, which costs a client 0.21 ms in place of 0.69, and a server 0.21 in place of 0.28. We had [turned that down](finding-on-real-machines.md) as 4 ms of 96, but a starved command waits twenty times as long as it computes.
 
 **In the burst, at most 207 of 291 machines played at once, while up to 205 offers waited in lines.** Those that played got 0.28 of a core, where 0.42 is spare, since they also packed presses, served fetches, or waited to open.
 Each machine without rooms was probed about 45 times, and ran six commands. 42 machines got no play, though most of them were probed.
@@ -54,3 +55,17 @@ A play can leave such a machine. A room, a command and the holder of the points 
 ## The hard cases
 
 **The question.** `limits.toml` last missed most of its musts on 100 machines, and saving has changed since. Where do heavy presses, the spike and a new build wait now? 100 are the fewest with several heavy rooms.
+
+One run at f051a600, with this entry's kept changes but for TLS. It failed Tick, and Answered by one press of the spike.
+
+| s: median; worst | The must, at 99% | 9000da9f | Now |
+|---|--:|--:|--:|
+| Quiet: heavy rooms | 5.0 | 5.3; 18.4 | 5.4; 19.9 |
+| Rooms that drift | 3.0 | 2.3; 4.4 | 2.1; 3.5 |
+| Reference rooms | 3.0 | 1.4; 3.0 | 1.3; 2.9 |
+| Ten times the presses | 20 | | 4.9; 18.8 |
+| The spike: saved; re-run | 3; 30 | 8.3; 30.1 at worst | 5.2; 33 at worst |
+| A new build: saved | 3 | 7.9 at worst | 5.0 at worst |
+
+**What stands in the way of heavy rooms.** The slowest waited 5 to 9 s for their shortcut, and got no points in time. Their room's one core is nearly full, and must pack and send 15 MB for the shortcut, and about 6 for each point.
+Without a shortcut they would play up to two minutes of steps first. A later play fetches up to 31 MB, which takes 1 to 2 s beside rooms. So even with seven pieces a re-run takes 2.7 s or more.

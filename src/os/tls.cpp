@@ -40,6 +40,30 @@ void present_certificate(SSL_CTX* context, const Credentials& credentials) {
   SSL_CTX_set_num_tickets(context, 0);
 }
 
+// Their key comes from the certificate's, so only a server that could make a full handshake can
+// read a ticket. Each connection still has its own key exchange.
+void give_tickets(SSL_CTX* context, const Credentials& credentials) {
+  constexpr size_t kKeyBytes = 80;  // A name, and keys to sign and to encrypt.
+  const std::string secret = "tickrec tickets" + credentials.private_key + credentials.certificate;
+  std::array<unsigned char, kKeyBytes> keys{};
+  const openssl::Owned<EVP_MD_CTX> hash(EVP_MD_CTX_new());
+  const auto use_without_renewing = [](SSL*, SSL_SESSION*, const unsigned char*, size_t,
+                                       SSL_TICKET_STATUS status, void*) -> SSL_TICKET_RETURN {
+    const bool is_read = status == SSL_TICKET_SUCCESS || status == SSL_TICKET_SUCCESS_RENEW;
+    return is_read ? SSL_TICKET_RETURN_USE : SSL_TICKET_RETURN_IGNORE_RENEW;
+  };
+  check(hash != nullptr && EVP_DigestInit_ex(hash.get(), EVP_shake256(), nullptr) == 1 &&
+            EVP_DigestUpdate(hash.get(), secret.data(), secret.size()) == 1 &&
+            EVP_DigestFinalXOF(hash.get(), keys.data(), keys.size()) == 1 &&
+            SSL_CTX_set_tlsext_ticket_keys(context, keys.data(), keys.size()) == 1 &&
+            SSL_CTX_set_session_ticket_cb(context, nullptr, use_without_renewing, nullptr) == 1 &&
+            SSL_CTX_set_num_tickets(context, 1) == 1,
+        "set up TLS tickets");
+}
+
+// A connection that ends abruptly spoils the session that it has, so each gets a copy.
+Ticket copy_of(const SSL_SESSION* session) { return {SSL_SESSION_dup(session), SSL_SESSION_free}; }
+
 }  // namespace
 
 // OpenSSL's own memory BIO would copy and clear every byte twice more, and each idle connection
@@ -69,8 +93,10 @@ const BIO_METHOD* TlsSession::buffer_method() {
 }
 
 TlsSession::TlsSession(openssl::Owned<SSL> session,
-                       std::shared_ptr<const RevokedCertificates> revoked)
-    : revoked_(std::move(revoked)), session_(std::move(session)) {
+                       std::shared_ptr<const RevokedCertificates> revoked,
+                       std::shared_ptr<Ticket> ticket)
+    : revoked_(std::move(revoked)), ticket_(std::move(ticket)), session_(std::move(session)) {
+  if (ticket_ && *ticket_) SSL_set_session(session_.get(), copy_of(ticket_->get()).get());
   BIO* const buffers = BIO_new(buffer_method());
   check(buffers != nullptr, "start TLS");
   BIO_set_data(buffers, this);
@@ -80,10 +106,19 @@ TlsSession::TlsSession(openssl::Owned<SSL> session,
 }
 
 void TlsSession::require_unrevoked() {
+  if (!ready()) return;  // Until then, the certificate may be that of a ticket which is declined.
   const X509* const peer = SSL_get0_peer_certificate(session_.get());
   if (!revoked_ || revoked_->empty() || peer == nullptr) return;
   if (peer_digest_.empty()) peer_digest_ = openssl::key_digest(*peer);
   if (revoked_->contains(peer_digest_)) fail(Cause::kUnavailable, "its certificate was revoked");
+}
+
+void TlsSession::keep_ticket() {
+  if (!ticket_ || !ready()) return;
+  const SSL_SESSION* const session = SSL_get0_session(session_.get());
+  if (SSL_SESSION_has_ticket(session) != 1) return;
+  if (!is_resumed()) *ticket_ = copy_of(session);
+  ticket_ = nullptr;
 }
 
 void TlsSession::receive(BytesView encrypted, Bytes& plain) {
@@ -96,7 +131,7 @@ void TlsSession::receive(BytesView encrypted, Bytes& plain) {
   }
   input_ = {};  // OpenSSL has taken it all, unless the session is over.
   require_unrevoked();
-  if (SSL_get_error(session_.get(), count) == SSL_ERROR_WANT_READ) return;
+  if (SSL_get_error(session_.get(), count) == SSL_ERROR_WANT_READ) return keep_ticket();
   if (SSL_get_verify_result(session_.get()) != X509_V_OK) {
     fail(Cause::kUnavailable, "its certificate is not from this cluster");
   }
@@ -125,9 +160,11 @@ TlsContext::TlsContext(Side side, const Credentials& credentials)
   SSL_CTX_set_mode(context_.get(), SSL_MODE_RELEASE_BUFFERS);
   if (side == Side::kClient) {
     trust_cluster(context_.get(), credentials);
+    ticket_ = std::make_shared<Ticket>();
   } else {
     present_certificate(context_.get(), credentials);
   }
+  if (side == Side::kServer) give_tickets(context_.get(), credentials);
 }
 
 std::unique_ptr<TlsSession> TlsContext::open(
@@ -135,7 +172,7 @@ std::unique_ptr<TlsSession> TlsContext::open(
   openssl::Owned<SSL> session(SSL_new(context_.get()));
   check(session != nullptr, "start TLS");
   (side_ == Side::kClient ? SSL_set_connect_state : SSL_set_accept_state)(session.get());
-  return std::make_unique<TlsSession>(std::move(session), std::move(revoked));
+  return std::make_unique<TlsSession>(std::move(session), std::move(revoked), ticket_);
 }
 
 }  // namespace tickrec::os

@@ -12,11 +12,17 @@ namespace tickrec::os {
 
 using RevokedCertificates = std::set<Bytes>;  // By digest.
 
+// What a client got from its last full handshake. Every server with that certificate takes it in
+// place of another, which spares the client reading the certificate and checking two signatures.
+using Ticket = std::shared_ptr<SSL_SESSION>;
+
 // One connection's TLS, as a filter between buffers. The caller moves the bytes, so that a socket
 // gets a few large writes in place of one for each 16 kB record.
 class TlsSession {
  public:
-  TlsSession(openssl::Owned<SSL> session, std::shared_ptr<const RevokedCertificates> revoked);
+  // If there is a `ticket`, it is offered, and replaced by any that the server gives.
+  TlsSession(openssl::Owned<SSL> session, std::shared_ptr<const RevokedCertificates> revoked,
+             std::shared_ptr<Ticket> ticket);
   TlsSession(const TlsSession&) = delete;
 
   // Takes bytes from the peer and appends what they decrypt to. Throws kUnavailable if the peer is
@@ -24,6 +30,7 @@ class TlsSession {
   void receive(BytesView encrypted, Bytes& plain);
   // Whether the handshake is over, so that send() may be called.
   bool ready() const { return SSL_is_init_finished(session_.get()) == 1; }
+  bool is_resumed() const { return SSL_session_reused(session_.get()) == 1; }
   void send(BytesView plain);
   // What there is to write to the peer.
   Bytes take_output() { return std::exchange(output_, {}); }
@@ -31,8 +38,10 @@ class TlsSession {
  private:
   static const BIO_METHOD* buffer_method();
   void require_unrevoked();
+  void keep_ticket();
 
   std::shared_ptr<const RevokedCertificates> revoked_;
+  std::shared_ptr<Ticket> ticket_;  // Null once no new one can come.
   Bytes peer_digest_;
   BytesView input_;  // What is left of receive()'s argument.
   Bytes output_;
@@ -55,6 +64,7 @@ class TlsContext {
  private:
   Side side_;
   openssl::Owned<SSL_CTX> context_;
+  std::shared_ptr<Ticket> ticket_;  // A client's.
 };
 
 }  // namespace tickrec::os
