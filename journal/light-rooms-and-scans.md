@@ -33,6 +33,17 @@ Four rooms start together on one core of a shared computer, and play 45 steps. N
 Plain reference rooms never escaped on this processor, which is about twice as fast as the fleet's slowest. So the last row slows them until they do.
 In `capture-bench --scenario 4x-reference`, 2 rooms of 144 began a working set before the third cure, and none of 108 after. That is too few to prove it.
 
+## Heavy rooms still do
+
+In `limits.toml` on 100 machines, before that last change, 20% of heavy rooms' steps were late, and about 50 of their 166,000 finished a scan. Slowed to steps of 6 to 10 ms on one core here, such rooms had 10 escapes in 10,800 steps.
+
+| Escapes | The room took its core to be | Why it escaped | The next step to try |
+|--:|---|---|---|
+| 8 | Idle, since its usual hash of 1.6 MB was done in time | A cautious share of 0.1, and 0.3 ms of looks | Read the thread's waits every 16 steps, and take a quarter of the period for a full core |
+| 2 | Full | Marks seemed to have added 1.45 ms | Escape there only once they have cost as much as the scan would |
+
+Both estimates were too high: looks count instructions, and these stores wait for memory.
+
 ## Not built
 
 - **A cap on the bytes that a step hashes.** On a full core the rest only moves to the next step.
