@@ -5,8 +5,8 @@ set(licences share/doc/tickrec/licences)
 foreach(package libboost1.81-dev libbz2-dev libcapstone-dev libcli11-dev libdw-dev libelf-dev
     libcjose-dev libjansson-dev
     libfmt-dev libgcc-12-dev liblua5.4-dev liblz4-dev liblzma-dev libpng-dev libprotobuf-dev
-    libseccomp-dev libssl-dev libstdc++-12-dev libtomlplusplus-dev libutf8proc-dev libxxhash-dev
-    libzstd-dev libzycore-dev libzydis-dev musl-dev nlohmann-json3-dev zlib1g-dev)
+    libseccomp-dev libsqlite3-dev libssl-dev libstdc++-12-dev libtomlplusplus-dev libutf8proc-dev
+    libxxhash-dev libzstd-dev libzycore-dev libzydis-dev musl-dev nlohmann-json3-dev zlib1g-dev)
   string(REGEX REPLACE "-dev$" "" library ${package})
   file(REAL_PATH /usr/share/doc/${package}/copyright statement)
   if(EXISTS ${statement})

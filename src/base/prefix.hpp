@@ -2,9 +2,10 @@
 
 #include <algorithm>
 #include <cctype>
-#include <map>
+#include <optional>
 #include <ranges>
 #include <string>
+#include <vector>
 
 #include "base/ids.hpp"
 #include "base/text.hpp"
@@ -33,26 +34,12 @@ class Prefix {
     return hex_.empty() || (lowest_.view() <= id && id <= highest_.view());
   }
 
-  // The entries that match.
-  template <typename Value>
-  auto range_in(const std::map<IdType, Value>& values) const {
-    return std::ranges::subrange(values.lower_bound(lowest_), values.upper_bound(highest_));
-  }
-
-  // The one value that matches and is `wanted`, or null. Throws kInvalid if there are several.
-  template <typename Value, typename Predicate>
-  const Value* find_in(const std::map<IdType, Value>& values, Predicate wanted) const {
+  // The one id, or nothing, given those that match. Throws kInvalid if there are several.
+  std::optional<IdType> only_of(const std::vector<IdType>& ids) const {
     if (hex_.empty()) fail(Cause::kInvalid, "the id is empty");
-    const std::pair<const IdType, Value>* found = nullptr;
-    for (const auto& entry : range_in(values)) {
-      if (!wanted(entry.second)) continue;
-      if (found != nullptr) {
-        fail(Cause::kInvalid, "{} could mean {} or {}; give more digits", hex_, found->first,
-             entry.first);
-      }
-      found = &entry;
-    }
-    return found != nullptr ? &found->second : nullptr;
+    if (ids.size() > 1)
+      fail(Cause::kInvalid, "{} could mean {} or {}; give more digits", hex_, ids[0], ids[1]);
+    return ids.empty() ? std::nullopt : std::optional(ids[0]);
   }
 
  private:

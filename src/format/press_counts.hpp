@@ -8,7 +8,8 @@
 namespace tickrec::format {
 
 // The longest wait of each entry of PressCounts::by_wait but the last. Stored reports rely on them.
-constexpr std::array kPressWaitsMs{10, 25, 50, 100, 250, 500, 1000, 2000, 5000, 10000, 60000};
+inline constexpr std::array kPressWaitsMs{10,   25,   50,   100,   250,  500,
+                                          1000, 2000, 5000, 10000, 60000};
 
 // Counts one press's wait, but not its outcome.
 void add_wait(PressCounts& counts, std::chrono::microseconds wait);

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "gateway/index/mark.hpp"
+#include "gateway/index/backlog.hpp"
 #include "protocol/inventory.pb.h"
 
 namespace tickrec::gateway {
@@ -21,12 +21,23 @@ class DivergedBuilds {
     const bool is_own =
         !mark.session.imported() ||
         (mark.session.recovered() && mark.info.origin() != format::MarkInfo::IMPORT);
-    if (is_kept && is_own && mark.fact("proof").starts_with("diverged")) {
+    if (is_kept && is_own && has_diverged(mark)) {
       if (marks_[mark.session.build()].insert(entry).second) newest_.clear();
     } else if (const auto build = marks_.find(mark.session.build());
                build != marks_.end() && build->second.erase(entry) > 0) {
       if (build->second.empty()) marks_.erase(build);
       newest_.clear();
+    }
+  }
+
+  void review_group(const Mark& likeness) {
+    if (has_diverged(likeness)) backlog_.add(likeness.group);
+  }
+  // Looks at a few more marks of those groups.
+  void catch_up(const MarkStore& marks) {
+    for (const MarkId& id : backlog_.take(marks, kMarksAtOnce, has_diverged)) {
+      Mark spare;
+      if (const Mark* mark = marks.peek(id, spare)) review(*mark);
     }
   }
 
@@ -51,6 +62,11 @@ class DivergedBuilds {
   static constexpr size_t kMostNamed = 16;
   using Entry = std::pair<int64_t, MarkId>;  // With the time at which it was made.
 
+  static constexpr size_t kMarksAtOnce = 100;
+
+  static bool has_diverged(const Mark& mark) { return mark.fact("proof").starts_with("diverged"); }
+
+  Backlog backlog_;
   std::map<Bytes, std::set<Entry>> marks_;  // By build.
   std::map<Entry, Bytes> newest_;           // Empty if it must be worked out again.
 };

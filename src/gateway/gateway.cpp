@@ -38,7 +38,10 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
     : host_(host),
       gatekeeper_(gatekeeper),
       sign_in_(options.sign_in),
-      index_(host.loop, options.copies, options.tombstone_recency),
+      index_(host.loop, options.copies, options.tombstone_recency,
+             {&host.disk, options.data,
+              ledger::folder_seed(gatekeeper.authority(), options.advertised())},
+             options.memory),
       feed_(host, index_, {host, options.data, gatekeeper.authority(), options.advertised()}),
       readiness_(host.loop, index_, [this] { return is_behind(); }),
       peers_(host, index_, options.advertised(), options.peers),
@@ -52,15 +55,23 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
   index_.watchers = {
       .mark_changed =
           [this](const Mark& mark) {
-            repairer_.review(mark.id);
+            repairer_.review(mark);
             unproved_.review(mark);
             diverged_builds_.review(mark);
             enroller_.review(mark);
+          },
+      .group_changed =
+          [this](const Mark& likeness) {
+            repairer_.review_group(likeness);
+            unproved_.review_group(likeness);
+            diverged_builds_.review_group(likeness);
+            enroller_.review_group(likeness);
           },
       .history_lost = std::bind_front(&HistoryRepairer::replace, &repairer_.history()),
       .token_revoked = [&gatekeeper](const std::string& token_id) { gatekeeper.revoke(token_id); },
       .certificate_revoked = [&host](const Bytes& digest) { host.network.distrust(digest); }};
   feed_.recall_revocations();
+  saver_.start();
 
   server_.on_upkeep<Inventory>(kServers,
                                std::bind_front(&Gateway::hear, this, Index::Way::kDirectly));
@@ -110,6 +121,7 @@ Inventory::Reply Gateway::hear(Index::Way way, const Inventory& inventory) {
   // In a large fleet some mark is nearly always short, and a count by all would be dear.
   if (way == Index::Way::kThroughDelegate && repairer_.is_dependable())
     reply.set_marks_are_short(false);
+  diverged_builds_.catch_up(index_.marks());
   diverged_builds_.name_in(reply);
   peers_.name_gateways(reply);
   const Recorder& from = *index_.fleet().find(RecorderId(inventory.recorder().id()));
@@ -306,7 +318,9 @@ os::Task<DescribeSession::Reply> Gateway::ask(Caller caller, DescribeSession req
   co_await admit(caller, kReaders, "read sessions");
   const SessionId id = co_await locator_.find_session(request.session());
   DescribeSession::Reply reply;
-  *reply.mutable_summary() = summarize(*index_.sessions().find(id));
+  const KnownSession* const session = index_.sessions().find(id);
+  if (session == nullptr) fail(Cause::kUnavailable, "session {} has just gone; try again", id);
+  *reply.mutable_summary() = summarize(*session);
   co_return reply;
 }
 

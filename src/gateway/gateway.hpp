@@ -14,6 +14,7 @@
 #include "gateway/index/index.hpp"
 #include "gateway/index/readiness.hpp"
 #include "gateway/index/roll_call.hpp"
+#include "gateway/index/saver.hpp"
 #include "gateway/peers.hpp"
 #include "gateway/placement.hpp"
 #include "gateway/query/locator.hpp"
@@ -37,12 +38,13 @@ struct GatewayOptions {
   os::Address listen;
   os::Address advertise;           // How others reach it. Empty: `listen`.
   std::vector<os::Address> peers;  // Some of the other gateways. This one may be among them.
-  os::Path data;                   // For its note of the ledger. Empty: it keeps none.
+  os::Path data;  // For its index and its note of the ledger. Empty: it keeps none.
   unsigned copies = 3;
   os::Duration tombstone_recency = protocol::kTombstoneRecency;  // As the recorders'. For tests.
   std::vector<os::Address> seeds;      // Recorders to introduce itself to, if none finds it.
   os::Address by_number;               // For those that cannot resolve its name. May be empty.
   sign_in::SignIn* sign_in = nullptr;  // If there is one, it must outlive the gateway.
+  MemoryLimits memory;
 
   const os::Address& advertised() const { return advertise.empty() ? listen : advertise; }
 };
@@ -161,6 +163,7 @@ class Gateway {
   AddressCheck address_check_{host_.loop, index_.fleet(), workers_};
   Bundles bundles_{host_.loop, std::bind_front(&Gateway::hear, this, Index::Way::kThroughDelegate)};
   SearchTurns search_turns_{host_.loop};
+  Saver saver_{host_.loop, index_, feed_};
   protocol::RateLimit rate_limit_;
   protocol::Server server_;
 };

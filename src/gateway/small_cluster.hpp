@@ -29,7 +29,8 @@ class SmallCluster : public ::testing::Test {
   // Everything is told of one gateway only, and finds the other by itself.
   void start_gateway(const std::string& name) {
     sim::Process& process = restart(name);
-    const GatewayOptions options{.listen = name + ":1", .peers = {"east:1"}, .data = gateway_data};
+    const GatewayOptions options{
+        .listen = name + ":1", .peers = {"east:1"}, .data = gateway_data, .memory = gateway_memory};
     process.start<Gateway>(process.host(), options, process.gatekeeper());
     admit_if_new(name);
   }
@@ -164,6 +165,7 @@ class SmallCluster : public ::testing::Test {
   }
 
   const os::Path gateway_data;
+  MemoryLimits gateway_memory;
   sim::Universe universe;
   std::map<std::string, sim::Process> running;
   sim::Process user{universe, "desk", protocol::Role::kOperator};

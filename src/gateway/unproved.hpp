@@ -18,6 +18,7 @@ class Unproved {
 
   // Call it whenever the mark has changed.
   void review(const Mark& mark);
+  void review_group(const Mark& likeness);
   void name(const Recorder& holder, const protocol::WorkerNews& news,
             protocol::WorkerNews::Reply& reply);
 
@@ -35,8 +36,11 @@ class Unproved {
     os::Time next_offer = os::kNever;  // If it has not been sampled by then.
   };
 
-  void name_marks(const Queue& queue, const protocol::WorkerNews& news,
-                  protocol::WorkerNews::Reply& reply);
+  size_t longest_queue() const;
+  void refill(const Recorder& holder);
+  // Returns those that it has found not to belong in that queue.
+  std::vector<MarkId> name_marks(const Queue& queue, const protocol::WorkerNews& news,
+                                 protocol::WorkerNews::Reply& reply);
   void name_samples(const Recorder& holder, protocol::WorkerNews::Reply& reply);
 
   const os::Loop& clock_;
@@ -44,6 +48,8 @@ class Unproved {
   const Workers& workers_;
   std::unordered_map<MarkId, Place> places_;
   std::map<RecorderId, Queue> queues_;
+  std::set<RecorderId> incomplete_;  // Their queues may lack marks that their backlogs lack too.
+  std::map<RecorderId, Backlog> backlogs_;
   std::set<RecorderId> without_workers_;
   os::Allowance allowance_;
   std::map<Bytes, Build> builds_;

@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 
 constexpr std::chrono::milliseconds kPeriod = 1s;
 constexpr os::Duration kFirstPause = 20ms;
+// Keepers that are behind the owner for this long have probably been restored from backups.
+constexpr os::Duration kResumeTime = 3s;
 // Each search also tells a few recorders of the ledger, in case they have founded another.
 constexpr uint64_t kQuestionsToASearch = 8;
 
@@ -27,9 +29,27 @@ Follower::Follower(os::Host& host, Client& client, std::vector<Bytes> prefixes, 
       pulling_(host.loop),
       tasks_(host.loop) {
   position_.mutable_prefixes()->Assign(prefixes.begin(), prefixes.end());
-  position_.set_wait_ms(kPeriod.count());
   pulling_.spawn(keep_pulling());
   tasks_.spawn(keep_confirming());
+}
+
+void Follower::resume(const Lineage& lineage, uint64_t entry, Bytes hash) {
+  *position_.mutable_lineage() = lineage;
+  position_.set_entry(entry);
+  position_.set_hash(std::move(hash));
+  is_resuming_ = true;
+}
+
+void Follower::forget_position() {
+  position_.clear_lineage();
+  position_.clear_hash();
+  if (std::exchange(is_resuming_, false)) position_.clear_entry();
+}
+
+void Follower::start_over() {
+  forget_position();
+  pulling_.cancel();
+  pulling_.spawn(keep_pulling());
 }
 
 uint64_t Follower::most_time_ms_at(os::Time moment) const {
@@ -81,16 +101,18 @@ os::Task<> Follower::keep_pulling() {
     // Where a backup is being tried, there is no other.
     const bool is_fenced = client_.keepers().seats().empty();
     if (is_fenced) source_ = client_.fenced_copy();
-    if (std::exchange(has_fenced_source_, is_fenced) && !is_fenced) {
-      position_.clear_lineage();
-      position_.clear_hash();
-    }
+    if (std::exchange(has_fenced_source_, is_fenced) && !is_fenced && !is_resuming_)
+      forget_position();
     failed = true;
     if (source_.empty()) continue;
+    if (is_resuming_ && (is_fenced || host_.loop.now() - kResumeTime >= first_refusal_))
+      forget_position();
+    position_.set_wait_ms(is_resuming_ ? 0 : kPeriod.count());
     auto reply = co_await os::attempt(
         protocol::call(host_, source_, position_, is_loaded() ? kPeriod + kAnswerTime : kSyncTime,
                        os::Lane::kBulk));
     if (reply) client_.learn(reply->known());
+    if (reply && !reply->usable()) first_refusal_ = std::min(first_refusal_, host_.loop.now());
     if (!reply || !reply->usable()) continue;
     // Its snapshot would take the place of rows that may be nowhere else.
     if (!is_fenced && client_.disputes(reply->known().keepers())) continue;
@@ -113,6 +135,7 @@ void Follower::take(const Pull::Reply& reply) {
       owner_.on_row(row.key(), value_of(row));
   };
   clock_ = reply.clock();
+  if (std::exchange(is_resuming_, false) && !reply.has_start_over()) owner_.on_resumed();
   if (reply.has_start_over()) {
     move_to(reply.start_over());
     position_.set_next_key("");
@@ -148,15 +171,11 @@ os::Task<> Follower::keep_confirming() {
 }
 
 os::Task<> Follower::ask_leader() {
-  const uint64_t before = position_.lineage() == client_.keepers().lineage() ? entry() : 0;
+  const uint64_t before =
+      position_.lineage() == client_.keepers().lineage() ? position_.entry() : 0;
   const protocol::ReadLedger::Reply newest = co_await client_.read(protocol::ReadLedger(), kPeriod);
   // Too many keepers have been restored from backups.
-  if (newest.clock().entry() < before) {
-    position_.clear_lineage();
-    position_.clear_hash();
-    pulling_.cancel();
-    pulling_.spawn(keep_pulling());
-  }
+  if (newest.clock().entry() < before) start_over();
   co_await reach(newest.clock().entry(), kPeriod);
   if (newest.clock().time_ms() > clock_.time_ms()) clock_ = newest.clock();
   confirmed_time_ms_ = newest.clock().time_ms();

@@ -16,15 +16,26 @@ class Follower {
     std::function<void(BytesView key, std::optional<BytesView> value)> on_row;
     // A snapshot begins: only the rows that come from now on exist.
     std::function<void()> on_restart;
-    std::function<void()> on_loaded;  // It has ended.
+    std::function<void()> on_loaded;  // It has ended, or on_resumed has been called.
+    // A keeper goes on from where resume() said.
+    std::function<void()> on_resumed = [] {};
   };
 
   // `client` must outlive it. No prefixes means all rows.
   Follower(os::Host& host, Client& client, std::vector<Bytes> prefixes, Owner owner);
 
+  // The owner has every row as of that entry, from an earlier process. Call it before any wait. It
+  // counts as loaded only once a keeper agrees.
+  void resume(const Lineage& lineage, uint64_t entry, Bytes hash);
+  // The owner needs a snapshot.
+  void start_over();
+
   // The owner has every row as of entry().
-  bool is_loaded() const { return position_.has_lineage() && !position_.has_next_key(); }
-  uint64_t entry() const { return position_.entry(); }
+  bool is_loaded() const {
+    return position_.has_lineage() && !position_.has_next_key() && !is_resuming_;
+  }
+  uint64_t entry() const { return is_resuming_ ? 0 : position_.entry(); }
+  const Bytes& hash() const { return position_.hash(); }
   // Of the rows that it is giving. Absent if they are a fenced recorder's.
   Lineage lineage() const { return has_fenced_source_ ? Lineage() : position_.lineage(); }
   // The ledger's clocks as they were last heard, about a second ago. 0 until then.
@@ -46,6 +57,7 @@ class Follower {
 
  private:
   os::Task<> keep_pulling();
+  void forget_position();
   void take(const Pull::Reply& reply);
   bool has(uint64_t entry) const;
   os::Task<> keep_confirming();
@@ -55,6 +67,8 @@ class Follower {
   Client& client_;
   Owner owner_;
   Pull position_;
+  bool is_resuming_ = false;
+  os::Time first_refusal_ = os::kNever;  // While it is resuming.
   protocol::LedgerClock clock_;
   os::Time confirmed_at_ = os::Time::min();
   uint64_t confirmed_time_ms_ = 0;

@@ -17,12 +17,14 @@ constexpr uint64_t kMostBytes = 16'000'000;
 
 }  // namespace
 
+uint64_t folder_seed(std::string_view authority, const os::Address& address) {
+  return XXH3_64bits_withSeed(address.data(), address.size(),
+                              XXH3_64bits(authority.data(), authority.size()));
+}
+
 NoteFile::NoteFile(os::Host& host, os::Path folder, std::string_view authority,
                    const os::Address& address)
-    : host_(host),
-      folder_(std::move(folder)),
-      seed_(XXH3_64bits_withSeed(address.data(), address.size(),
-                                 XXH3_64bits(authority.data(), authority.size()))) {}
+    : host_(host), folder_(std::move(folder)), seed_(folder_seed(authority, address)) {}
 
 Bytes NoteFile::header_of(BytesView payload) const {
   Bytes header(kMagic);

@@ -5,6 +5,9 @@
 
 namespace tickrec::ledger {
 
+// For the checksums of files that count only in one cluster, and at one address.
+uint64_t folder_seed(std::string_view authority, const os::Address& address);
+
 // The file by which a server still knows of the ledger when nothing else tells it. It must work
 // without it, so nothing here throws: trouble is logged.
 class NoteFile {

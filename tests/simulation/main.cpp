@@ -37,6 +37,8 @@ int main(int argc, char** argv) {
       "--delegates", [&] { scenario = simulation::run_with_delegates; }, "Reports are gathered");
   app.add_flag_callback(
       "--cold", [&] { scenario = simulation::run_cold_stores; }, "Marks move to cold stores");
+  app.add_flag_callback(
+      "--index", [&] { scenario = simulation::run_spoiled_indexes; }, "Saved indexes go bad");
   simulation::fleet::Plan plan;
   CLI::Option* const fleet = app.add_option(
       "--fleet", plan.machines, "A census of so many small machines, on which packets are dear");

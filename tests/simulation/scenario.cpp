@@ -6,6 +6,7 @@
 #include "simulation/ballast.hpp"
 #include "simulation/disasters.hpp"
 #include "simulation/engineer.hpp"
+#include "simulation/index_spoiler.hpp"
 #include "simulation/saboteur.hpp"
 #include "simulation/triager.hpp"
 #include "simulation/wiretap.hpp"
@@ -26,6 +27,7 @@ struct Pace {
   bool changes = false;
   bool full_bins = false;  // No other mark is then released, since it might keep one copy only.
   bool young_rooms = false;
+  bool spoils_indexes = false;
   double timings_factor = 1;  // As in Universe.
 };
 
@@ -76,6 +78,7 @@ class Scenario {
   }
 
   void act() {
+    if (pace_.spoils_indexes && random_.chance(0.04)) return index_spoiler_.strike();
     if (pace_.changes && random_.chance(0.86)) return change_something();
     if (pace_.young_rooms && random_.chance(0.4)) return trouble_the_young();
     if (!studio_.buckets.empty() && random_.chance(0.12)) return saboteur_.strike_at_cold_store();
@@ -328,6 +331,7 @@ class Scenario {
   std::deque<Triager> triagers_;  // The last `kTriagers` have good tokens.
   std::optional<MarkId> busy_mark_;
   Saboteur saboteur_{studio_, referee_};
+  IndexSpoiler index_spoiler_{studio_};
   std::vector<Room*> live_;
 };
 
@@ -420,6 +424,7 @@ Verdict run_cold_stores(uint64_t seed) {
     drawn.cold_after = 1s + random.up_to(20s);
     drawn.calendars_agree = random.chance(0.8);
     if (seed % 2 == 1) drawn.small_fleet = 0;
+    if (seed % 4 < 2) drawn.gateway_memory = {.marks = 0, .sessions = 0};
     return drawn;
   };
   const double timings_factor = seed % 3 == 0 ? 4 : 1;
@@ -438,6 +443,23 @@ Verdict run_with_delegates(uint64_t seed) {
   return Scenario(seed, shape,
                   {.rounds = 2, .between_events = changes ? 300ms : 1200ms, .changes = changes})
       .run();
+}
+
+Verdict run_spoiled_indexes(uint64_t seed) {
+  const auto shape = [seed](sim::SeededRandom& random) {
+    Shape drawn = small_shape(random);
+    drawn.recorder_machines = 3 + static_cast<unsigned>(random.below(10));
+    if (random.chance(0.5)) drawn.ledger.recent_bytes = drawn.ledger.page_bytes = 2'000;
+    if (seed % 4 == 3) drawn.small_fleet = drawn.largest_without_delegates = 0;
+    drawn.gateway_data = "/gateway";
+    drawn.gateway_memory = {.marks = seed % 3,
+                            .sessions = seed % 3,
+                            .card_bytes = seed % 2 * 1'000'000,
+                            .page_bytes = 0};
+    return drawn;
+  };
+  const Pace pace{.rounds = 2, .between_events = 300ms, .changes = true, .spoils_indexes = true};
+  return Scenario(seed, shape, pace).run();
 }
 
 Verdict run_varied_timers(uint64_t seed) {

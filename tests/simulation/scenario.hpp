@@ -24,6 +24,9 @@ Verdict run_full_bins(uint64_t seed);
 // Most rooms end within seconds, and most machines have a worker, which may die, freeze or lie.
 Verdict run_young_rooms(uint64_t seed);
 
+// As run_changes(), but gateways keep next to nothing in memory, and restart often on saved indexes
+// that are old, damaged or full (rule 50).
+Verdict run_spoiled_indexes(uint64_t seed);
 // As run_changes(), but each process has timers of its own, far from the usual ones (rule 41).
 Verdict run_varied_timers(uint64_t seed);
 // As run_small_studio() or run_changes(), but all reports go through delegates.

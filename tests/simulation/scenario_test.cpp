@@ -98,6 +98,13 @@ TEST_F(Simulation, RoomsThatSendRecipesKeepEveryRule) {
   EXPECT_THAT(unreached, IsEmpty());
 }
 
+TEST_F(Simulation, NoRuleDependsOnASavedIndex) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    EXPECT_THAT(run_spoiled_indexes(seed).violations, IsEmpty())
+        << "see: tickrec-simulate --index --trace " << seed;
+  }
+}
+
 TEST_F(Simulation, NoRuleDependsOnATimer) {
   for (uint64_t seed = 0; seed < 8; ++seed) {
     EXPECT_THAT(run_varied_timers(seed).violations, IsEmpty())

@@ -83,7 +83,8 @@ Node Studio::gateway_node(const std::string& machine) {
             const gateway::GatewayOptions options{.listen = address,
                                                   .peers = gateway_addresses,
                                                   .data = shape.gateway_data,
-                                                  .tombstone_recency = shape.tombstone_recency};
+                                                  .tombstone_recency = shape.tombstone_recency,
+                                                  .memory = shape.gateway_memory};
             process.start<gateway::Gateway>(process.host(), options, process.gatekeeper());
           }};
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "gateway/index/mark_store.hpp"
 #include "recorder/recorder.hpp"
 #include "sim/memory_bucket.hpp"
 #include "sim/universe.hpp"
@@ -22,7 +23,8 @@ struct Shape {
   double mark_share = 0.5;
   os::Duration tombstone_recency = protocol::kTombstoneRecency;
   ledger::Options ledger;
-  os::Path gateway_data;         // Empty: a gateway forgets all when it restarts.
+  os::Path gateway_data;  // Empty: a gateway forgets all when it restarts.
+  gateway::MemoryLimits gateway_memory;
   bool calendars_agree = false;  // Without that, nobody takes a holder's vouch.
   size_t small_fleet = recorder::RecorderOptions().small_fleet;  // 0 gives any fleet registrars.
   size_t largest_without_delegates = recorder::RecorderOptions().largest_without_delegates;

@@ -32,7 +32,7 @@ Admitter::Admitter(os::Host& host, const Index& index, const Readiness& readines
 os::Task<> Admitter::keep_setting_up() {
   for (;;) {
     co_await os::sleep(host_.loop, is_in_use() ? os::Duration(kHeartbeat) : kPeriodInSetUp);
-    if (readiness_.caught_up() && !index_.marks().all().empty())
+    if (readiness_.caught_up() && index_.marks().size() > 0)
       first_mark_seen_ = std::min(first_mark_seen_, host_.loop.now());
     if (is_in_use() || !proposer_.feed().is_in_touch()) continue;
     ledger::Change change;

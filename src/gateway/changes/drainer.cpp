@@ -62,10 +62,10 @@ bool has_all_marks_enrolled(const Index& index, const Recorder& recorder) {
   const auto is_unenrolled = [](const KnownHold& hold) {
     return hold.is_window() && !hold.ended && !hold.enrolled;
   };
-  return index.knows_marks_of(recorder) &&
-         std::ranges::none_of(recorder.marks, [&](const MarkId& id) {
-           return std::ranges::any_of(index.marks().find(id)->holds, is_unenrolled);
-         });
+  const auto has_unenrolled = [&](const Mark& likeness) {
+    return std::ranges::any_of(likeness.holds, is_unenrolled);
+  };
+  return index.knows_marks_of(recorder) && index.marks().count(has_unenrolled, &recorder) == 0;
 }
 
 }  // namespace
@@ -175,10 +175,12 @@ Drain::Reply Drainer::progress_of(const RecorderId& id) const {
   reply.set_version(member.version());
   reply.set_draining(member.state() != MemberRow::ACTIVE);
   if (recorder != nullptr) {
-    const auto is_left = [&](const MarkId& mark) {
-      return !is_safe_from_drain(index_, *index_.marks().find(mark), *recorder);
+    const auto is_left = [&](const MarkId& id_of_mark) {
+      Mark spare;
+      const Mark* const mark = index_.marks().peek(id_of_mark, spare);
+      return mark != nullptr && !is_safe_from_drain(index_, *mark, *recorder);
     };
-    reply.set_marks_left(std::ranges::count_if(recorder->marks, is_left) +
+    reply.set_marks_left(marks_unsafe_from_drain(index_, *recorder) +
                          marks_it_may_have_unreported(index_, *recorder));
     reply.set_marks_without_room(std::ranges::count_if(repairer_.marks_without_room(), is_left));
     reply.set_sessions_left(repairer_.history().sessions_left(id) + recorder->streams.size());
@@ -192,7 +194,8 @@ Drain::Reply Drainer::progress_of(const RecorderId& id) const {
   const bool is_keeper = std::ranges::count(seats, id.bytes(), &protocol::RecorderInfo::id) > 0;
   const bool closed =
       up ? recorder->closed() && !is_keeper : reply.draining() && known && !reply.lost();
-  reply.set_safe_to_stop(closed && reply.marks_left() == 0 && reply.sessions_left() == 0);
+  reply.set_safe_to_stop(readiness_.caught_up() && closed && reply.marks_left() == 0 &&
+                         reply.sessions_left() == 0);
   return reply;
 }
 

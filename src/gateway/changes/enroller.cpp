@@ -13,6 +13,7 @@ namespace tickrec::gateway {
 namespace {
 
 constexpr size_t kBatchBytes = 128 * limits::kKiB;
+constexpr size_t kMostWaiting = 4000;
 
 bool wants_enrolling(const KnownHold& hold) { return hold.saved && !hold.enrolled && !hold.ended; }
 
@@ -62,11 +63,6 @@ Enroller::Enroller(os::Host& host, Index& index, Proposer& proposer)
 }
 
 void Enroller::review(const Mark& mark) {
-  if (has_news(mark)) {
-    waiting_.insert(mark.id);
-  } else {
-    waiting_.erase(mark.id);
-  }
   const auto is_new_widening = [](const KnownHold& hold) {
     return hold.purpose == format::Hold::WIDENED && wants_enrolling(hold);
   };
@@ -75,12 +71,26 @@ void Enroller::review(const Mark& mark) {
   } else {
     widened_.erase(mark.id);
   }
+  if (!has_news(mark)) {
+    waiting_.erase(mark.id);
+  } else if (waiting_.size() < kMostWaiting || widened_.contains(mark.id)) {
+    waiting_.insert(mark.id);
+  } else if (!waiting_.contains(mark.id)) {
+    backlog_.add(mark.group);
+  }
+}
+
+void Enroller::review_group(const Mark& likeness) {
+  if (has_news(likeness)) backlog_.add(likeness.group);
 }
 
 os::Task<> Enroller::keep_enrolling() {
   for (;;) {
     co_await os::sleep(host_.loop, index_.fleet().batch_time());
-    if (waiting_.empty() || !proposer_.feed().is_in_touch()) continue;
+    if (!proposer_.feed().is_in_touch()) continue;
+    const size_t room = kMostWaiting - std::min(waiting_.size(), kMostWaiting);
+    for (const MarkId& id : backlog_.take(index_.marks(), room, has_news)) waiting_.insert(id);
+    if (waiting_.empty()) continue;
     std::erase_if(waiting_, [&](const MarkId& id) {
       const Mark* mark = index_.marks().find(id);
       return mark == nullptr || !has_news(*mark);

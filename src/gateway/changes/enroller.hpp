@@ -13,6 +13,7 @@ class Enroller {
   Enroller(os::Host& host, Index& index, Proposer& proposer);
 
   void review(const Mark& mark);
+  void review_group(const Mark& likeness);
   // Gives each mark its row, even if it is not saved yet, so that every gateway follows its fate.
   os::Task<> introduce(std::vector<MarkRef> marks);
   os::Task<> note_saved(protocol::NoteSaved request);
@@ -29,6 +30,7 @@ class Enroller {
   Proposer& proposer_;
   std::set<MarkId> waiting_;
   std::set<MarkId> widened_;  // Those of them whose news has a widening.
+  Backlog backlog_;           // The rest, if they are many.
   os::Scope tasks_;
 };
 

@@ -86,6 +86,7 @@ os::Task<> Proposer::prepare_for_marks() {
 
 os::Task<Answer> Proposer::propose(ledger::Change change, std::vector<Bytes> given_up) {
   ledger::check_form(change);
+  index_.require_sound_since(index_.fresh_starts());
   const os::Time sent = host_.loop.now();
   const uint64_t version_then = feed_.version();
   os::Task<ledger::Client::Changed> changing = feed_.client().change(

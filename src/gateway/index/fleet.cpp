@@ -51,7 +51,7 @@ const Recorder* Fleet::find(const RecorderId& id) const {
 
 void Fleet::erase(const RecorderId& id) {
   const Recorder& recorder = recorders_.at(id);
-  TICKREC_ASSERT(!recorder.up() && recorder.marks.empty() && recorder.sessions.empty());
+  TICKREC_ASSERT(!recorder.up());
   count(recorder, false);
   recorders_.erase(id);
 }

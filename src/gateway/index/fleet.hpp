@@ -33,6 +33,9 @@ enum class Echo : uint8_t {
   kNone,
 };
 
+// One may be on its way, the next has the reply that says "drain", and the third shows the effect.
+constexpr uint64_t kReportsToClose = 3;
+
 // What a gateway knows of one recorder.
 struct Recorder : protocol::RecorderCondition {
   bool long_gone = false;       // For kLongSilence.
@@ -54,24 +57,29 @@ struct Recorder : protocol::RecorderCondition {
   uint64_t sequence = 0;
   // Its next inventory is written after this, since it first waits for the reply to the last.
   std::optional<os::Time> writes_after;
-  uint32_t listing = 0;     // Counts full listings. A copy that the newest one left out is gone.
-  bool listed = false;      // The newest listing is complete.
-  uint64_t ticket = 0;      // That of its newest complete report: see ReportNow.
-  uint64_t reports = 0;     // Counts the inventories after which it had nothing more to say.
-  uint64_t closed_at = 0;   // While it drains: the report that will show the last that it took.
-  uint64_t current_at = 0;  // The first report that is from after this gateway was last paused.
+  uint32_t listing = 0;  // Its newest full listing, by a number that no other has. 0 if none.
+  uint32_t oldest_listing = 0;  // A copy that was last named by an earlier one is gone.
+  bool is_recalled = false;     // All this is from the saved index, and it has yet to resume.
+  bool listed = false;          // The newest listing is complete.
+  uint64_t ticket = 0;          // That of its newest complete report: see ReportNow.
+  uint64_t reports = 0;         // Counts the inventories after which it had nothing more to say.
+  uint64_t closed_at = 0;       // While it drains: the report that will show the last that it took.
+  uint64_t current_at = 0;      // The first report that is from after this gateway was last paused.
   uint64_t losses_at_report = 0;  // How many recorders had been lost by its newest report.
 
   // How many revocations were in the newest reply, and in the one before, which it must have had.
   size_t revocations_sent = 0;
   size_t revocations_known = 0;
 
-  std::set<MarkId> marks;    // Those of which it has a hold.
-  std::set<MarkId> unaware;  // Those of which it has a hold that a tombstone has ended.
-  std::set<SessionId> sessions;
+  std::set<MarkId> unaware;  // Marks of which it has a hold that a tombstone has ended.
   boost::container::flat_map<SessionId, Stream> streams;  // All are read several times a second.
 
   void end_idle_streams(os::Time now);
+
+  bool has_reported() const { return listing > 0 && !is_recalled; }
+  bool stands_by(uint32_t some_listing) const {
+    return listing > 0 && some_listing >= oldest_listing;
+  }
 
   // It is silent, and an operator has said that it need not come back.
   bool is_given_up() const { return retired && !up(); }

@@ -4,6 +4,7 @@
 
 #include "base/log.hpp"
 #include "gateway/index/packs.hpp"
+#include "gateway/index/schema.hpp"
 #include "gateway/index/timing.hpp"
 #include "ledger/rows.hpp"
 
@@ -15,10 +16,9 @@ constexpr size_t kTombstonesInReply = 5000;
 // once. To name thousands each time made a large release quadratic.
 constexpr size_t kTombstonesInReplyToMore = 200;
 constexpr uint64_t kLatestRepeat = 1024;  // An inventory from further back is of another stream.
-// One may be on its way, the next has the reply that says "drain", and the third shows the effect.
-constexpr uint64_t kReportsToClose = 3;
-constexpr size_t kFewestInOutage = 3;  // Machines.
+constexpr size_t kFewestInOutage = 3;     // Machines.
 constexpr size_t kPartInOutage = 20;
+constexpr size_t kMarksInBatch = 500;
 
 // Throws kInvalid before anything is changed, so that no inventory is ever applied in part.
 void check_ids(const protocol::Inventory& inventory) {
@@ -37,17 +37,21 @@ void check_ids(const protocol::Inventory& inventory) {
 
 }  // namespace
 
-Index::Index(os::Loop& loop, unsigned copies, os::Duration tombstone_recency)
+Index::Index(os::Loop& loop, unsigned copies, os::Duration tombstone_recency, cache::Place place,
+             const MemoryLimits& limits)
     : loop_(loop),
       copies_(copies),
+      database_(with_version(std::move(place)), kSchema, limits.page_bytes),
       fleet_(loop),
-      marks_(loop, copies, tombstone_recency),
+      marks_(loop, database_, fleet_, limits, copies, tombstone_recency),
+      sessions_(database_, fleet_, limits.sessions),
       last_check_(loop.now()),
       changed_(loop) {}
 
 protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, bool caught_up,
                                        Way way) {
   check_ids(inventory);
+  trim();
   expect(inventory.recorder());
   for (const protocol::RecorderInfo& neighbour : inventory.neighbours()) {
     if (!inventory.fenced()) expect(neighbour);
@@ -62,10 +66,12 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
     fleet_.update(recorder, [&] { recorder.fenced = inventory.fenced(); });
 
   protocol::Inventory::Reply reply;
-  const bool same_boot = recorder.listing > 0 && inventory.boot() == recorder.boot;
+  if (recorder.is_recalled && !inventory.first() && !resumes(recorder, inventory, reply))
+    return reply;
+  const bool same_boot = recorder.has_reported() && inventory.boot() == recorder.boot;
   const bool repeated = same_boot && recorder.sequence - inventory.sequence() < kLatestRepeat;
   const bool next = same_boot && inventory.sequence() == recorder.sequence + 1;
-  if (!repeated && !next && !inventory.first()) {
+  if (!repeated && !next && !inventory.first() && !recorder.is_recalled) {
     reply.set_start_over(true);
     return reply;
   }
@@ -81,7 +87,7 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
   }
   const bool named_all = static_cast<size_t>(reply.tombstones_size()) < most_named;
   reply.set_caught_up(caught_up && recorder.listed && named_all);
-  reply.set_marks_are_short(marks_.count(protocol::MarkSummary::SHORT) > 0);
+  reply.set_marks_are_short(marks_.recent_count(protocol::MarkSummary::SHORT) > 0);
   reply.set_draining(recorder.draining);
   reply.set_heartbeat_ms(fleet_.heartbeat() / 1ms);
   // A delegate's bundles come no more often for it.
@@ -97,6 +103,22 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
   return reply;
 }
 
+bool Index::resumes(const Recorder& recorder, const protocol::Inventory& inventory,
+                    protocol::Inventory::Reply& reply) const {
+  const bool has_same_boot = recorder.boot != 0 && inventory.boot() == recorder.boot;
+  if (has_same_boot && inventory.has_resumes_after() &&
+      inventory.resumes_after() == recorder.sequence)
+    return true;
+  reply.set_start_over(true);
+  if (!has_same_boot) return false;
+  reply.set_resume_after(recorder.sequence);
+  // Repair leaves a younger hold to its maker.
+  const os::Duration wanted =
+      kGrace + kSettle + (loop_.now() - untimed_since_.value_or(loop_.now()));
+  reply.set_ages_wanted_ms(std::min<os::Duration>(wanted, kForget) / 1ms);
+  return false;
+}
+
 bool Index::has_unasked_silence() const {
   return std::ranges::any_of(unasked_,
                              [this](const RecorderId& id) { return !fleet_.find(id)->up(); });
@@ -107,6 +129,7 @@ void Index::note_asked(const RecorderId& id, Echo echo) {
 }
 
 void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
+  recorder.is_recalled = false;
   recorder.boot = inventory.boot();
   recorder.sequence = inventory.sequence();
   recorder.started = time_before(loop_.now(), inventory.uptime_ms());
@@ -122,12 +145,14 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
   const bool has_other_stores = have_other_cold_stores(recorder.usage, inventory.usage());
   fleet_.describe(recorder, inventory.recorder(), inventory.usage());
   if (has_other_stores) marks_.reassess(recorder);
-  for (const MarkId& id : repacked) marks_.reassess(id);
+  for (const MarkId& id : repacked) marks_.touch(id);
   if (inventory.first()) {
-    ++recorder.listing;
+    if (std::exchange(recorder.listing, ++listings_) == 0) recorder.oldest_listing = listings_;
     recorder.writes_after.reset();
     recorder.listed = false;
   }
+
+  if (!recorder.listed && recorder.listing > recalled_listings_) filled_at_ = loop_.now();
 
   for (const std::string& token_id : inventory.revoked_tokens()) revoke(token_id);
   for (const Bytes& id : inventory.dropped_holds()) marks_.drop(recorder, HoldId(id));
@@ -150,7 +175,7 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
   }
   if (!inventory.more() && !recorder.listed) {
     recorder.listed = true;
-    if (recorder.listing > 1) drop_unlisted(recorder);
+    if (recorder.listing > recorder.oldest_listing) drop_unlisted(recorder);
     if (recorder.draining) write_off(recorder, Loss::Worth::kEveryCopy);
   }
   recorder.failing = inventory.usage().disk_failing();
@@ -165,7 +190,8 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
 
 void Index::hear_session(Recorder& recorder, const protocol::SessionEntry& entry) {
   const SessionId id(entry.id());
-  const bool is_arriving = entry.live() || !recorder.sessions.contains(id);
+  const KnownSession* const known = sessions_.find(id);
+  const bool is_arriving = entry.live() || known == nullptr || known->part_on(recorder) == nullptr;
   const Loss loss{sessions_.put(recorder, entry, loop_.now()), Loss::Worth::kEveryCopy};
   if (!loss.steps.empty()) watchers.history_lost(recorder.id, id, loss);
   if (is_arriving && recorder.usage.tight())
@@ -173,20 +199,24 @@ void Index::hear_session(Recorder& recorder, const protocol::SessionEntry& entry
 }
 
 void Index::drop_unlisted(Recorder& recorder) {
+  recorder.oldest_listing = recorder.listing;
   marks_.drop_unlisted(recorder);
-  for (const SessionId& session : sessions_.unlisted(recorder)) {
+  for (const SessionId& session : sessions_.listed_before(recorder, recorder.listing)) {
     write_off(recorder, session, Loss::Worth::kSecondCopy);
     sessions_.drop(recorder, session);
+    sessions_.trim();
   }
 }
 
 void Index::write_off(const Recorder& recorder, const SessionId& session, Loss::Worth worth) const {
-  watchers.history_lost(recorder.id, session,
-                        {sessions_.find(session)->part_on(recorder)->kept, worth});
+  KnownSession spare;
+  if (const KnownSession* known = sessions_.peek(session, spare))
+    watchers.history_lost(recorder.id, session, {known->part_on(recorder)->kept, worth});
 }
 
 void Index::write_off(const Recorder& recorder, Loss::Worth worth) const {
-  for (const SessionId& session : recorder.sessions) write_off(recorder, session, worth);
+  for (const SessionId& session : sessions_.listed_before(recorder, UINT32_MAX))
+    write_off(recorder, session, worth);
 }
 
 void Index::expect(const protocol::RecorderInfo& recorder) {
@@ -234,6 +264,7 @@ const protocol::RecorderInfo* Index::yet_to_be_upgraded() const {
 }
 
 void Index::hear_row(BytesView key, std::optional<BytesView> value) {
+  trim();
   if (key.starts_with(ledger::kMemberRows)) {
     hear_member(ledger::member_in(key), ledger::parse_row<ledger::MemberRow>(value.value_or("")));
   } else if (key.starts_with(ledger::kAdmissionRows)) {
@@ -250,9 +281,10 @@ void Index::hear_row(BytesView key, std::optional<BytesView> value) {
     const uint64_t ends = totals_.ends();
     totals_ = ledger::parse_row<ledger::TotalsRow>(value.value_or(""));
     if (totals_.ends() != ends) marks_.doubt_unvouched();
-    if (totals_.open() && !was_open) marks_.drop_unimported();
+    if (totals_.open() && !was_open) revise(Marks::has_unimported, &Marks::drop_unimported);
   } else if (!key.starts_with(ledger::kClusterRows)) {
     marks_.put_row(key, value);
+    if (marks_.is_loading()) filled_at_ = loop_.now();
     // A mark that was presumed to be purged has no other row to show that it now is.
     if (!value && key.starts_with(ledger::kBinRows)) marks_.doubt(ledger::mark_in(key));
   }
@@ -265,15 +297,28 @@ void Index::hear_member(const RecorderId& id, ledger::MemberRow row) {
   if (has_address && !known.absent() && !ledger::is_retired(known)) expect(known.recorder());
   Recorder* recorder = fleet_.find(id);
   if (recorder == nullptr) return;
-  if (has_address && recorder->listing == 0) fleet_.describe(*recorder, known.recorder(), {});
+  if (has_address && !recorder->has_reported()) fleet_.describe(*recorder, known.recorder(), {});
   apply_drain_state(*recorder);
 }
 
 void Index::end_snapshot() {
   for (auto& [id, recorder] : fleet_.all()) recorder.drain_version = member(id).version();
   std::erase_if(admitted_, [this](const auto& row) { return row.second != marks_.snapshot(); });
+  revise(std::bind_front(&Marks::has_old_rows, &marks_), &Marks::drop_old_rows);
   marks_.end_snapshot();
-  settle();
+}
+
+std::vector<std::pair<Bytes, Bytes>> Index::cluster_rows() const {
+  std::vector<std::pair<Bytes, Bytes>> rows;
+  for (const auto& [address, snapshot] : admitted_)
+    rows.emplace_back(ledger::admission_key(address), "");
+  for (const auto& [id, member] : members_)
+    rows.emplace_back(ledger::member_key(id), member.SerializeAsString());
+  for (const std::string& token_id : revoked_tokens_)
+    rows.emplace_back(ledger::token_key(token_id), "");
+  for (const Bytes& certificate : revoked_certificates_)
+    rows.emplace_back(ledger::certificate_key(certificate), "");
+  return rows;
 }
 
 bool Index::set_saved(const HoldId& id) {
@@ -332,7 +377,22 @@ void Index::check_presence(bool behind) {
   look_for_outage();
   settle();
   marks_.forget_old();
+  settle();
   forget_departed();
+  review_groups();
+  trim();
+}
+
+void Index::review_groups() {
+  for (const GroupId group : marks_.take_reassessed()) {
+    if (marks_.groups()[group].has_lost_copies) untidy_.add(group);
+    watchers.group_changed(marks_.groups().likeness(group));
+  }
+  const auto is_untidy = [this](const Mark& likeness) {
+    return marks_.groups()[likeness.group].has_lost_copies;
+  };
+  for (const MarkId& id : untidy_.take(marks_, kMarksInBatch, is_untidy)) marks_.touch(id);
+  settle();
 }
 
 // Rule 8 is for the loss of all but one of `copies` machines, and in a large fleet a few more are
@@ -417,8 +477,9 @@ void Index::forget_departed() {
     Recorder& recorder = *fleet_.find(id);
     set_presence(recorder, Presence::kGone);
     if (!recorder.closed() && !recorder.fenced && !is_only_hearsay(recorder)) ++losses_;
-    ++recorder.listing;
+    recorder.listing = ++listings_;
     drop_unlisted(recorder);
+    if (!is_sound()) break;  // Sessions may still name it.
     unasked_.erase(id);
     fleet_.erase(id);
     log::info("recorder forgotten", "recorder", id);
@@ -427,24 +488,21 @@ void Index::forget_departed() {
 }
 
 bool Index::is_only_hearsay(const Recorder& recorder) const {
-  return recorder.listing == 0 && member(recorder.id).absent();
+  return !recorder.has_reported() && member(recorder.id).absent();
 }
 
+// A gateway that has only its saved index's word for that says what one with none would say.
 bool Index::is_last_hope(const Recorder& recorder) const {
-  if (marks_.count(protocol::MarkSummary::UNREACHABLE) == 0) return false;
-  return std::ranges::any_of(recorder.marks, [&](const MarkId& id) {
-    const Mark& mark = *marks_.find(id);
-    const auto is_here = [&](const KnownHold& hold) { return hold.copy_on(recorder) != nullptr; };
-    return mark.state == protocol::MarkSummary::UNREACHABLE &&
-           std::ranges::any_of(mark.holds, is_here);
-  });
+  if (recorder.is_recalled || marks_.count(protocol::MarkSummary::UNREACHABLE) == 0) return false;
+  const auto is_unreachable = [](const Mark& likeness) {
+    return likeness.state == protocol::MarkSummary::UNREACHABLE;
+  };
+  return marks_.count(is_unreachable, &recorder) > 0;
 }
 
 // Of a released mark or a widening too. Those do not outweigh a new disk at its address.
 bool Index::has_marks_out_of_reach(const Recorder& recorder) const {
-  return marks_.out_of_reach() > 0 && std::ranges::any_of(recorder.marks, [&](const MarkId& id) {
-           return marks_.find(id)->is_out_of_reach;
-         });
+  return marks_.out_of_reach() > 0 && marks_.count(&Mark::is_out_of_reach, &recorder) > 0;
 }
 
 void Index::revoke(const std::string& token_id) {
@@ -459,8 +517,24 @@ void Index::apply_drain_state(Recorder& recorder) {
   recorder.closed_at = recorder.reports + kReportsToClose;
   recorder.drain_heard_of = loop_.now();
   recorder.drain_version = member(recorder.id).version();
-  for (const MarkId& mark : recorder.marks) watchers.mark_changed(*marks_.find(mark));
+  marks_.reassess(recorder);
   if (draining) write_off(recorder, Loss::Worth::kEveryCopy);
+}
+
+void Index::revise(const LikenessTest& test, void (Marks::*revision)(const MarkId&)) {
+  size_t revised = 0;
+  for (const MarkId& id : marks_.ids(test)) {
+    (marks_.*revision)(id);
+    if (++revised % kMarksInBatch != 0) continue;
+    settle();
+    trim();
+  }
+  settle();
+}
+
+void Index::trim() {
+  marks_.trim();
+  sessions_.trim();
 }
 
 void Index::settle() {

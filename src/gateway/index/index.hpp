@@ -5,8 +5,10 @@
 #include <set>
 #include <string>
 
+#include "gateway/index/backlog.hpp"
 #include "gateway/index/fleet.hpp"
 #include "gateway/index/marks.hpp"
+#include "gateway/index/saved_index.pb.h"
 #include "gateway/index/sessions.hpp"
 #include "ledger/state.pb.h"
 #include "os/network.hpp"
@@ -22,6 +24,9 @@ class Index {
   // Called after each change. They must not change the index.
   struct Watchers {
     std::function<void(const Mark&)> mark_changed = [](const Mark&) {};
+    // Something has happened to the recorders of all marks with this likeness, or they have been
+    // recalled. Those that are not in memory are given to no other watcher: see Backlog.
+    std::function<void(const Mark& likeness)> group_changed = [](const Mark&) {};
     std::function<void(const RecorderId&, const SessionId&, const Loss&)> history_lost =
         [](const RecorderId&, const SessionId&, const Loss&) {};
     std::function<void(const std::string& token_id)> token_revoked = [](const std::string&) {};
@@ -29,8 +34,28 @@ class Index {
   };
 
   Index(os::Loop& loop, unsigned copies,
-        os::Duration tombstone_recency = protocol::kTombstoneRecency);
+        os::Duration tombstone_recency = protocol::kTombstoneRecency, cache::Place place = {},
+        const MemoryLimits& limits = {});
   Watchers watchers;
+
+  // These six are for the Saver. The first takes up what was saved, but for the ledger's own rows.
+  SavedLedger recall();
+  // Does a little of the writing and reading that a search would wait for. False if none is left.
+  bool work_ahead();
+  // As MarkStore::write_some().
+  bool write_some(size_t count) { return marks_.write_some(count) || sessions_.write_some(count); }
+  void write_all(SavedLedger ledger);
+  // Forgets all marks and sessions. Every recorder is silent until it has listed them again.
+  void start_afresh();
+  cache::Database& database() { return database_; }
+  // False from when it meets damage until it starts afresh. It may then lack anything.
+  bool is_sound() const { return !database_.has_failed(); }
+  // How often it has started afresh.
+  uint64_t fresh_starts() const { return fresh_starts_; }
+  // Throws kUnavailable unless it has been sound since fresh_starts() gave that.
+  void require_sound_since(uint64_t fresh_starts) const;
+  // Why it is in memory and not on disk, or empty.
+  const std::string& disk_trouble() const { return database_.trouble(); }
 
   enum class Way : uint8_t { kDirectly, kThroughDelegate };
   protocol::Inventory::Reply hear(const protocol::Inventory& inventory, bool caught_up,
@@ -56,6 +81,8 @@ class Index {
   void hear_row(BytesView key, std::optional<BytesView> value);
   void begin_snapshot() { marks_.begin_snapshot(); }
   void end_snapshot();
+  // Admissions, members and revocations, as rows.
+  std::vector<std::pair<Bytes, Bytes>> cluster_rows() const;
   void doubt(const MarkId& id) { marks_.doubt(id); }
   void end_doubt(const MarkId& id) { marks_.end_doubt(id); }
   bool set_saved(const HoldId& id);
@@ -69,6 +96,7 @@ class Index {
   const std::map<RecorderId, ledger::MemberRow>& members() const { return members_; }
   // The addresses of the cluster's servers (rule 30), each with the last snapshot that named it.
   const std::map<os::Address, uint64_t>& admitted() const { return admitted_; }
+  const ledger::TotalsRow& totals() const { return totals_; }
   bool is_ledger_full() const { return totals_.full(); }
   const auto& hooks() const { return totals_.hooks(); }
   bool has_purges() const { return totals_.purged_marks() > 0; }
@@ -94,6 +122,10 @@ class Index {
   os::Signal& changed() { return changed_; }
 
  private:
+  // Whether a recalled recorder goes on from where the index had got to. If not, `reply` tells it.
+  bool resumes(const Recorder& recorder, const protocol::Inventory& inventory,
+               protocol::Inventory::Reply& reply) const;
+  std::optional<os::Time> oldest_unvouched() const;
   void apply(Recorder& recorder, const protocol::Inventory& inventory);
   void look_for_outage();
   void set_presence(Recorder& recorder, Presence presence);
@@ -107,13 +139,24 @@ class Index {
   bool is_only_hearsay(const Recorder& recorder) const;
   bool is_last_hope(const Recorder& recorder) const;
   bool has_marks_out_of_reach(const Recorder& recorder) const;
+  void review_groups();
+  // Calls `revision` with each mark whose likeness passes `test`, in batches.
+  void revise(const LikenessTest& test, void (Marks::*revision)(const MarkId&));
   void settle();
+  void trim();
 
   os::Loop& loop_;
   unsigned copies_;
+  cache::Database database_;
   Fleet fleet_;
   Marks marks_;
   Sessions sessions_;
+  Backlog untidy_;  // Their rows name copies that are gone.
+  uint32_t listings_ = 0;
+  uint32_t recalled_listings_ = 0;
+  os::Time filled_at_ = os::Time::min();   // By a full listing, or a snapshot.
+  std::optional<os::Time> untimed_since_;  // As in SavedIndex.
+  uint64_t fresh_starts_ = 0;
   std::set<RecorderId> unasked_;
   std::set<std::string> revoked_tokens_;
   std::set<Bytes> revoked_certificates_;

@@ -70,6 +70,34 @@ void LedgerFeed::recall_revocations() {
   recalled_.Clear();
 }
 
+SavedLedger LedgerFeed::saved() const {
+  if (!is_loaded()) return last_saved_;
+  SavedLedger saved;
+  *saved.mutable_lineage() = follower_.lineage();
+  saved.set_entry(follower_.entry());
+  saved.set_hash(follower_.hash());
+  saved.set_is_whole(saved.lineage().origin() != 0);
+  auto rows = index_.cluster_rows();
+  rows.emplace_back(ledger::kTotalsKey, index_.totals().SerializeAsString());
+  for (auto& [key, value] : rows) {
+    protocol::LedgerRow& row = *saved.add_rows();
+    row.set_key(std::move(key));
+    row.set_value(std::move(value));
+  }
+  return saved;
+}
+
+void LedgerFeed::recall(SavedLedger saved) {
+  last_saved_ = std::move(saved);
+  if (last_saved_.is_whole())
+    follower_.resume(last_saved_.lineage(), last_saved_.entry(), last_saved_.hash());
+}
+
+void LedgerFeed::start_over() {
+  last_saved_.Clear();
+  follower_.start_over();
+}
+
 ledger::LedgerNote LedgerFeed::make_note() const {
   ledger::LedgerNote note;
   if (keepers().established()) *note.mutable_keepers() = keepers();
@@ -106,7 +134,23 @@ ledger::Follower::Owner LedgerFeed::as_owner() {
     }
     if (is_loaded()) versions_.add(host_.loop.now(), version());
   };
+  const auto on_resumed = [this] {
+    has_heard_ledger_ = true;
+    for (const protocol::LedgerRow& row : last_saved_.rows())
+      index_.hear_row(row.key(), row.value());
+    last_saved_.clear_rows();
+    last_saved_.clear_is_whole();
+  };
   const auto on_restart = [this] {
+    // What only the saved index knows is not handed to another ledger, nor shown as lost by it.
+    if (!std::exchange(has_heard_ledger_, true) && last_saved_.has_lineage() &&
+        (!(last_saved_.lineage() == follower_.lineage()) || version() < last_saved_.entry())) {
+      log::warning("the saved index is of another ledger, and will be built again");
+      index_.start_afresh();
+    }
+    last_saved_.Clear();
+    *last_saved_.mutable_lineage() = follower_.lineage();
+    last_saved_.set_entry(version());
     index_.begin_snapshot();
     versions_ = {};
   };
@@ -116,7 +160,7 @@ ledger::Follower::Owner LedgerFeed::as_owner() {
     recalled_witnesses_.clear();
     versions_.add(host_.loop.now(), version());
   };
-  return {on_row, on_restart, on_loaded};
+  return {on_row, on_restart, on_loaded, on_resumed};
 }
 
 void LedgerFeed::hand_over_lost_rows() {
@@ -198,8 +242,7 @@ bool LedgerFeed::may_have_replaced_noted(const ledger::Keepers& others) const {
 
 // An admission in the note may have lapsed, so the keepers get their time to answer first.
 uint64_t LedgerFeed::admitting_origin() const {
-  const bool has_only_note =
-      index_.marks().snapshot() == 0 && host_.loop.now() >= started_ + kSilence;
+  const bool has_only_note = !has_heard_ledger_ && host_.loop.now() >= started_ + kSilence;
   return is_loaded() || has_only_note ? loaded_lineage_.origin() : 0;
 }
 
@@ -300,13 +343,17 @@ os::Task<> LedgerFeed::keep_settling_doubts() {
 }
 
 os::Task<> LedgerFeed::settle(std::vector<MarkId> doubted) {
-  std::erase_if(doubted, [&](const MarkId& id) {
-    const Mark* mark = index_.marks().find(id);
+  const auto is_settled = [this](const MarkId& id) {
+    Mark spare;
+    const Mark* mark = index_.marks().peek(id, spare);
     return mark == nullptr || is_beyond_doubt(*mark);
-  });
+  };
   while (!doubted.empty()) {
     const size_t rest = doubted.size() - std::min(doubted.size(), kDoubtsInRead);
-    const std::vector<MarkId> some(doubted.begin() + rest, doubted.end());
+    std::vector<MarkId> some(doubted.begin() + rest, doubted.end());
+    doubted.resize(rest);
+    std::erase_if(some, is_settled);
+    if (some.empty()) continue;
     const ledger::Ends read = co_await ledger::read_ends(client_, some);
     co_await recognise(read.perhaps_purged);
     const std::vector<format::Tombstone>& ends = read.tombstones;
@@ -316,7 +363,6 @@ os::Task<> LedgerFeed::settle(std::vector<MarkId> doubted) {
              (end.hold().empty() || mark->ending(HoldId(end.hold())) == nullptr);
     });
     index_.hear_ends(some, ends);
-    doubted.resize(rest);
   }
 }
 

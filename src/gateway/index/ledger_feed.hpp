@@ -9,7 +9,7 @@
 namespace tickrec::gateway {
 
 // Keeps the index up to date with the ledger, and says how far it is (rule 31). The index gets rows
-// in the ledger's order and nothing else from here, so it could as well keep them on a disk.
+// in the ledger's order and nothing else from here, so it can be saved between any two entries.
 class LedgerFeed {
  public:
   // It starts from what `note_file` says, and keeps that up to date.
@@ -24,10 +24,13 @@ class LedgerFeed {
   // then, so it is made again if the ledger says so. `as_of` is cleared if it cannot be kept true.
   template <typename Answer>
   os::Task<Answer> read(protocol::AsOf& as_of, std::function<os::Task<Answer>()> make) {
+    const uint64_t fresh_starts = index_.fresh_starts();
     for (int tries = 1;; ++tries) {
       const uint64_t ends_before = unexpected_ends_;
       Answer answer = co_await make();
-      if (co_await upholds(as_of, ends_before, tries)) co_return answer;
+      const bool is_upheld = co_await upholds(as_of, ends_before, tries);
+      index_.require_sound_since(fresh_starts);
+      if (is_upheld) co_return answer;
     }
   }
   // Returns once a rebuilt ledger has the edits that only this index had. Throws kUnavailable.
@@ -37,6 +40,13 @@ class LedgerFeed {
 
   // Gives the index those of its note. Call it once the index has its watchers.
   void recall_revocations();
+  // Where the index has got to, and the rows that it keeps only in memory.
+  SavedLedger saved() const;
+  // Those rows count once a keeper goes on from there. If the ledger turns out to be another, or an
+  // older one, the index starts afresh.
+  void recall(SavedLedger saved);
+  // The index has lost all rows.
+  void start_over();
 
   bool is_loaded() const { return follower_.is_loaded(); }
   // Of the ledger that has admitted the index's addresses. 0 if they cannot be vouched for now.
@@ -87,6 +97,8 @@ class LedgerFeed {
   ledger::Lineage loaded_lineage_;  // The last that was, even before a restart.
   ledger::NoteFile note_file_;
   ledger::LedgerNote recalled_;
+  SavedLedger last_saved_;  // It stands in while the follower is not loaded.
+  bool has_heard_ledger_ = false;
   const os::Time started_;
   std::set<os::Address> recalled_witnesses_;  // Until a ledger has been loaded.
   size_t edits_under_way_ = 0;                // Hand-overs of them.

@@ -19,6 +19,10 @@ std::string_view value_of(const ledger::EditRow* edit) {
 
 }  // namespace
 
+bool Mark::has_copy_on(const Recorder& recorder) const {
+  return std::ranges::any_of(holds, [&](const KnownHold& hold) { return hold.copy_on(recorder); });
+}
+
 const format::Tombstone* Mark::purge() const {
   const auto purge = std::ranges::find_if(tombstones, &KnownTombstone::is_purge);
   return purge == tombstones.end() ? nullptr : &purge->record;

@@ -14,6 +14,10 @@ namespace tickrec::gateway {
 
 using MarkState = protocol::MarkSummary::State;
 
+// Names the marks that have one likeness: see groups.hpp. The numbers of empty groups are reused.
+using GroupId = uint32_t;
+constexpr GroupId kNoGroup = UINT32_MAX;
+
 using Copy = protocol::Copy<Recorder>;
 using Replicated = protocol::Replicated<Recorder>;
 
@@ -94,17 +98,16 @@ struct Mark {
   std::optional<Standing> standing;
   std::shared_ptr<const Binning> binning;
 
-  // The index keeps these two up to date. An id has no state if nothing that can have been
+  bool is_abridged = false;  // Only the ledger has described it, which leaves some of `info` out.
+
+  // The index keeps these three up to date. An id has no state if nothing that can have been
   // acknowledged is known of it.
   std::optional<MarkState> state;
-  std::string words;     // What a search looks through, in lower case.
-  bool changed = false;  // Since the last settle().
-  bool counts_as_purged = false;
   bool is_out_of_reach = false;  // In whole or in part. Unlike `state`, the bin does not hide it.
-  bool is_abridged = false;  // Only the ledger has described it, which leaves some of `info` out.
+  GroupId group = kNoGroup;
   mutable std::weak_ptr<void> readers;
-  size_t place = 0;  // In Marks::unordered().
 
+  bool has_copy_on(const Recorder& recorder) const;
   bool is_binned() const { return binning != nullptr && purge() == nullptr; }
   const format::Tombstone* purge() const;
   // Who released it and when, if it is in the bin or purged.
@@ -130,7 +133,7 @@ struct Mark {
   std::optional<MarkState> assess(const Goal& goal) const;
 };
 
-// Keeps a mark in the index, for a task that waits.
+// Keeps a mark in memory, for a task that waits.
 using MarkRef = std::shared_ptr<const Mark>;
 MarkRef keep(const Mark& mark);
 

@@ -24,7 +24,21 @@ struct MarkAge {
   uint64_t most_ms = UINT64_MAX;
 };
 
-MarkAge age_of(const Mark& mark, const Now& now);
+// All that a mark's age follows from.
+struct Dates {
+  int64_t made_unix_ms = 0;   // By its maker's calendar.
+  int64_t noted_unix_ms = 0;  // As in Mark.
+  bool is_from_backup = false;
+  uint64_t enrolled_time_ms = 0;  // These four are as in Standing.
+  int64_t enrolled_unix_ms = 0;
+  std::optional<uint64_t> age_when_enrolled_ms;
+  std::optional<int64_t> saved_after_unix_ms;
+  std::optional<os::Time> made;  // These two are of its window, until it is enrolled.
+  std::optional<os::Time> made_after;
+};
+Dates dates_of(const Mark& mark);
+
+MarkAge age_of(const Dates& dates, const Now& now);
 
 // Both are as in ledger::MarkRow. Neither is known if its holders have restarted since the mark
 // was saved, or that was long ago.

@@ -1,21 +1,17 @@
 #include "gateway/index/marks.hpp"
 
-#include <utf8proc.h>
-
 #include <algorithm>
-#include <ranges>
 
 #include "format/window.hpp"
-#include "gateway/index/mark_window.hpp"
 #include "gateway/index/packs.hpp"
 #include "gateway/index/timing.hpp"
 #include "ledger/rows.hpp"
-#include "protocol/crash_stack.hpp"
-#include "protocol/edit_keys.hpp"
-#include "protocol/mark_tags.hpp"
 
 namespace tickrec::gateway {
 namespace {
+
+// Until the ledger is loaded, no more are noted. Loading it ends with a look at all marks.
+constexpr size_t kMostEarlyDoubts = 10'000;
 
 Copy::Condition condition_of(const protocol::HoldEntry& entry) {
   if (entry.damaged()) return Copy::Condition::kDamaged;
@@ -59,60 +55,11 @@ void date_by_copies(KnownHold& hold, unsigned copies) {
   hold.made_after = is_sure ? std::optional(after) : std::nullopt;
 }
 
-std::string words_of(const Mark& mark) {
-  std::string words;
-  const auto add = [&](std::string_view text) { (words += text) += '\n'; };
-  add(mark.info.note());
-  add(mark.info.tester());
-  add(mark.session.room());
-  add(mark.session.map());
-  for (const std::string& tag : protocol::tags_of(mark.info, mark.fact(protocol::kTagEditsKey)))
-    add(tag);
-  if (!mark.info.backtrace().empty()) {
-    const ledger::EditRow* const lines = mark.winning_edit(protocol::kStackKey);
-    const protocol::Stack stack = protocol::stack_of(mark.info, lines ? lines->value() : "");
-    for (const protocol::StackFrame& frame : stack) {
-      add(frame.function);
-      if (!frame.file.empty()) add(fmt::format("{}:{}", frame.file, frame.line));
-    }
-    if (stack.empty()) add(mark.info.backtrace());  // It is the reason that the game gave.
-  }
-  std::set<std::string_view> keys;
-  for (const KnownEdit& edit : mark.edits | std::views::reverse) {
-    // What workers say has a filter of its own.
-    const std::string& key = edit.row.key();
-    if (!ledger::is_proof_key(key) && protocol::is_searched_key(key) && keys.insert(key).second)
-      add(edit.row.value());
-  }
-  return fold_case(std::move(words));
+bool has_only_tombstones(const Mark& mark) {
+  return mark.holds.empty() && mark.edits.empty() && !mark.standing && !mark.binning;
 }
 
-// Removes the recorder's copies that are `unwanted`, and the mark from its list if none is left.
-template <typename Predicate>
-void remove_copies(Mark& mark, Recorder& recorder, Predicate unwanted) {
-  bool any_left = false;
-  for (KnownHold& hold : mark.holds) {
-    std::erase_if(hold.copies, [&](const Copy& copy) {
-      return copy.recorder == &recorder && unwanted(hold, copy);
-    });
-    any_left = any_left || hold.copy_on(recorder) != nullptr;
-  }
-  if (!any_left) recorder.marks.erase(mark.id);
-}
-
-bool is_listed(const Mark& mark) {
-  return mark.state && mark.state != protocol::MarkSummary::RELEASED;
-}
-
-// Zeros, if the hold did not name one.
-SessionId session_of(const Mark& mark) {
-  return mark.session.id().size() == SessionId::kSize ? SessionId(mark.session.id()) : SessionId();
-}
-
-bool is_empty(const Mark& mark) {
-  return mark.holds.empty() && mark.tombstones.empty() && mark.edits.empty() && !mark.standing &&
-         !mark.binning;
-}
+bool is_empty(const Mark& mark) { return has_only_tombstones(mark) && mark.tombstones.empty(); }
 
 // Rule 28: no recorder is told to drop a whole mark but on the ledger's word.
 void add_missed(const Mark& mark, const Recorder& recorder,
@@ -136,6 +83,11 @@ void end_holds(Mark& mark) {
   }
 }
 
+void describe(Mark& mark, const format::MarkInfo& info, const format::SessionInfo& session) {
+  mark.info = info;
+  mark.session = session;
+}
+
 void drop_standing(Mark& mark) {
   mark.standing.reset();
   for (KnownHold& hold : mark.holds) hold.enrolled = false;
@@ -143,55 +95,21 @@ void drop_standing(Mark& mark) {
 
 }  // namespace
 
-bool is_beyond_doubt(const Mark& mark) {
-  const auto is_unknown_to_ledger = [](const KnownHold& hold) {
-    return hold.is_window() && !hold.ended && !hold.enrolled;
-  };
-  return mark.standing && mark.purge() == nullptr &&
-         std::ranges::none_of(mark.holds, is_unknown_to_ledger);
-}
-
-std::string fold_case(std::string text) {
-  for (char& letter : text) {
-    if (letter >= 'A' && letter <= 'Z') letter += 'a' - 'A';
-  }
-  if (std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; })) return text;
-  utf8proc_uint8_t* folded = nullptr;
-  const auto size =
-      utf8proc_map(reinterpret_cast<const utf8proc_uint8_t*>(text.data()), std::ssize(text),
-                   &folded, static_cast<utf8proc_option_t>(UTF8PROC_CASEFOLD | UTF8PROC_COMPOSE));
-  if (size >= 0) text.assign(folded, folded + size);  // Or else it is not UTF-8.
-  std::free(folded);
-  return text;
-}
-
-Mark& Marks::change(const MarkId& id, Recorder* recorder) {
-  Mark*& mark = by_id_[id];
-  if (mark == nullptr) {
-    mark = &(marks_[id] = {.id = id, .place = unordered_.size()});
-    unordered_.push_back(mark);
-  }
-  if (!std::exchange(mark->changed, true)) changed_.push_back(mark);
-  if (recorder != nullptr) recorder->marks.insert(id);
-  return *mark;
-}
-
-void Marks::describe(Mark& mark, const format::MarkInfo& info, const format::SessionInfo& session) {
-  mark.info = info;
-  mark.session = session;
-  by_session_[session_of(mark)].insert(&mark);
-  mark.words = words_of(mark);
-}
+Marks::Marks(const os::Loop& clock, cache::Database& database, Fleet& fleet,
+             const MemoryLimits& limits, unsigned copies, os::Duration tombstone_recency)
+    : MarkStore(clock, database, fleet, limits),
+      clock_(clock),
+      copies_(copies),
+      tombstone_recency_(tombstone_recency) {}
 
 void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
   const HoldId id(entry.hold().id());
   const format::MarkInfo& info = entry.hold().mark();
-  Mark& mark = change(MarkId(info.id()), &recorder);
+  Mark& mark = change(MarkId(info.id()));
   if (mark.info.id().empty()) describe(mark, info, entry.hold().session());
   if (std::exchange(mark.is_abridged, false)) {
     mark.info.set_backtrace(info.backtrace());
     mark.info.set_obstacle(info.obstacle());
-    if (!info.backtrace().empty()) mark.words = words_of(mark);
   }
   // No recorder may have these any more.
   for (const format::Packing::Covered& covered : entry.hold().packing().holds()) {
@@ -200,7 +118,7 @@ void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
     if (hold == mark.holds.end()) {
       hold = mark.holds.insert(hold, known_hold(covered.hold(), clock_.now()));
       hold->from_listing = true;
-      mark_of_hold_[covered_id] = mark.id;
+      note_hold(covered_id, mark.id);
       doubt(mark.id);
     }
     hold->bytes = std::max(hold->bytes, covered.bytes());
@@ -215,7 +133,7 @@ void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
     hold->being_made = hold->seen_being_made && hold->purpose != format::Hold::WINDOW;
     if (hold->being_made) being_made_.emplace_back(hold->first_seen + kLongestMaking, mark.id);
     if (!hold->seen_being_made) doubt(mark.id);
-    mark_of_hold_[id] = mark.id;
+    note_hold(id, mark.id);
   }
   hold->bytes = std::max(hold->bytes, entry.bytes());
   Copy reported{&recorder, recorder.listing, condition_of(entry)};
@@ -233,23 +151,30 @@ void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
   end_holds(mark);
 }
 
-void Marks::drop(Recorder& recorder, const HoldId& hold) {
-  const auto owner = mark_of_hold_.find(hold);
-  if (owner == mark_of_hold_.end()) return;
-  remove_copies(change(owner->second, nullptr), recorder,
-                [&](const KnownHold& known, const Copy&) { return known.id == hold; });
+KnownHold* Marks::change_hold(const HoldId& id) {
+  const std::optional<MarkId> owner = mark_of(id);
+  const Mark* const known = owner ? find(*owner) : nullptr;
+  if (known == nullptr || std::ranges::count(known->holds, id, &KnownHold::id) == 0) return nullptr;
+  return &*std::ranges::find(change(*owner).holds, id, &KnownHold::id);
+}
+
+void Marks::drop(Recorder& recorder, const HoldId& id) {
+  if (KnownHold* const hold = change_hold(id))
+    std::erase_if(hold->copies, [&](const Copy& copy) { return copy.recorder == &recorder; });
 }
 
 bool Marks::set_saved(const HoldId& id) {
-  const auto owner = mark_of_hold_.find(id);
-  if (owner == mark_of_hold_.end()) return false;
-  KnownHold& hold = *std::ranges::find(change(owner->second, nullptr).holds, id, &KnownHold::id);
-  hold.saved = hold.is_window();
-  return true;
+  KnownHold* const hold = change_hold(id);
+  if (hold != nullptr) hold->saved = hold->is_window();
+  return hold != nullptr;
+}
+
+void Marks::touch(const MarkId& id) {
+  if (find(id) != nullptr) change(id);
 }
 
 void Marks::put(const format::Tombstone& tombstone, bool in_ledger) {
-  Mark& mark = change(MarkId(tombstone.mark()), nullptr);
+  Mark& mark = change(MarkId(tombstone.mark()));
   auto known = std::ranges::find_if(mark.tombstones, [&](const KnownTombstone& other) {
     return other.record.hold() == tombstone.hold();
   });
@@ -265,7 +190,7 @@ void Marks::put(const format::Tombstone& tombstone, bool in_ledger) {
 
 void Marks::disown_purge(const MarkId& id) {
   if (const Mark* known = find(id); known == nullptr || known->purge() == nullptr) return;
-  Mark& mark = change(id, nullptr);
+  Mark& mark = change(id);
   std::erase_if(mark.tombstones, [](const KnownTombstone& tombstone) {
     return tombstone.is_purge() && !tombstone.in_ledger;
   });
@@ -300,7 +225,7 @@ void Marks::put_standing(Mark& mark, const ledger::MarkRow& row) {
       // Another gateway has heard its holders first.
       hold->being_made = !is_loading_;
       if (hold->being_made) awaited_.emplace_back(clock_.now() + kLongestNewsLag, mark.id);
-      mark_of_hold_[id] = mark.id;
+      note_hold(id, mark.id);
     }
     hold->bytes = std::max(hold->bytes, window.bytes());
     hold->saved = hold->enrolled = true;
@@ -317,28 +242,28 @@ void Marks::put_edit(Mark& mark, BytesView key, std::optional<BytesView> value) 
   } else if (value) {
     mark.edits.insert(place, {Bytes(key), std::move(row), snapshot_});
   }
-  mark.words = words_of(mark);
 }
 
 void Marks::put(const format::Fact& fact) {
   const MarkId id(fact.mark());
   if (id == MarkId() || fact.has_lost()) return;
-  Mark& mark = change(id, nullptr);
+  Mark& mark = change(id);
   const Bytes key = ledger::edits_prefix(id) + ledger::rank_of(fact);
   if (std::ranges::count(mark.edits, key, &KnownEdit::key) > 0) return;
   put_edit(mark, key, ledger::edit_in(fact).SerializeAsString());
   for (KnownEdit& edit : mark.edits) edit.is_unimported = edit.is_unimported || edit.key == key;
 }
 
-void Marks::drop_unimported() {
-  for (Mark* mark : unordered_) {
-    if (std::erase_if(mark->edits, std::mem_fn(&KnownEdit::is_unimported)) > 0)
-      change(mark->id, nullptr).words = words_of(*mark);
-  }
+bool Marks::has_unimported(const Mark& mark) {
+  return std::ranges::any_of(mark.edits, &KnownEdit::is_unimported);
+}
+
+void Marks::drop_unimported(const MarkId& id) {
+  std::erase_if(change(id).edits, std::mem_fn(&KnownEdit::is_unimported));
 }
 
 void Marks::put_row(BytesView key, std::optional<BytesView> value) {
-  Mark& mark = change(ledger::mark_in(key), nullptr);
+  Mark& mark = change(ledger::mark_in(key));
   if (key.starts_with(ledger::kEditRows)) {
     put_edit(mark, key, value);
   } else if (key.starts_with(ledger::kBinRows)) {
@@ -358,41 +283,78 @@ void Marks::put_row(BytesView key, std::optional<BytesView> value) {
 void Marks::begin_snapshot() {
   ++snapshot_;
   is_loading_ = true;
+  is_loaded_ = false;
+}
+
+bool Marks::has_old_rows(const Mark& mark) const {
+  const auto is_old = [this](const KnownEdit& edit) {
+    return edit.snapshot != snapshot_ && !edit.is_unimported;
+  };
+  return std::ranges::any_of(mark.edits, is_old) ||
+         (mark.binning && mark.binning->snapshot != snapshot_) ||
+         (mark.standing && mark.standing->snapshot != snapshot_);
+}
+
+void Marks::drop_old_rows(const MarkId& id) {
+  Mark& mark = change(id);
+  const auto is_old = [this](const auto& row) { return row.snapshot != snapshot_; };
+  std::erase_if(mark.edits,
+                [&](const KnownEdit& edit) { return is_old(edit) && !edit.is_unimported; });
+  if (mark.binning && is_old(*mark.binning)) mark.binning.reset();
+  if (mark.standing && is_old(*mark.standing)) drop_standing(mark);
 }
 
 void Marks::end_snapshot() {
   is_loading_ = false;
-  const auto is_old = [this](const auto& row) { return row.snapshot != snapshot_; };
-  const auto is_gone = [&](const KnownEdit& edit) { return is_old(edit) && !edit.is_unimported; };
-  for (Mark* mark : unordered_) {
-    if (std::erase_if(mark->edits, is_gone) > 0) change(mark->id, nullptr).words = words_of(*mark);
-    if (mark->binning && is_old(*mark->binning)) change(mark->id, nullptr).binning.reset();
-    if (mark->standing && is_old(*mark->standing)) drop_standing(change(mark->id, nullptr));
-    if (!mark->standing) doubt(mark->id);
-  }
+  is_loaded_ = true;
+  for (const MarkId& id : ids(std::not_fn(is_beyond_doubt))) doubt(id);
+}
+
+void Marks::recall(uint64_t run, uint32_t snapshot) {
+  snapshot_ = snapshot;
+  load(run);
+}
+
+bool Marks::was_restless(const Mark& mark) {
+  const auto is_unfinished = [](const KnownHold& hold) {
+    return hold.being_made || std::ranges::any_of(hold.copies, &Copy::has_bad_packs) ||
+           (hold.purpose == format::Hold::WIDENED && !hold.enrolled);
+  };
+  return !mark.tombstones.empty() || is_empty(mark) ||
+         std::ranges::any_of(mark.holds, is_unfinished);
+}
+
+void Marks::revive(const MarkId& id) {
+  Mark& mark = change(id);
+  if (!mark.tombstones.empty()) to_forget_.emplace_back(clock_.now() + tombstone_recency_, id);
+  end_holds(mark);
+}
+
+void Marks::doubt(const MarkId& id) {
+  if (is_loaded_ || doubts_.size() < kMostEarlyDoubts) doubts_.insert(id);
+}
+
+void Marks::doubt_unvouched() {
+  if (!is_loaded_) return;
+  for (const MarkId& id : unvouched()) doubts_.insert(id);
 }
 
 void Marks::drop_unlisted(Recorder& recorder) {
-  const std::vector<MarkId> ids(recorder.marks.begin(), recorder.marks.end());
-  for (const MarkId& id : ids) {
-    Mark& mark = change(id, nullptr);
-    remove_copies(mark, recorder, [&](Replicated& stored, const Copy& copy) {
-      stored.lost_a_copy = stored.lost_a_copy || copy.listing != recorder.listing;
-      return copy.listing != recorder.listing;
-    });
+  const auto is_gone = [&](const Copy& copy) {
+    return copy.recorder == &recorder && copy.is_hot() && !recorder.stands_by(copy.listing);
+  };
+  for (Mark* mark : change_all_on(recorder)) {
+    for (KnownHold& hold : mark->holds) {
+      if (std::erase_if(hold.copies, is_gone) > 0) hold.lost_a_copy = true;
+    }
   }
 }
 
-void Marks::reassess(const Recorder& recorder) {
-  for (const MarkId& id : recorder.marks) change(id, nullptr);
-}
-
 void Marks::forget_old() {
-  TICKREC_ASSERT(changed_.empty());
-  while (!to_forget_.empty() && to_forget_.front().first <= clock_.now()) {
-    const auto found = by_id_.find(to_forget_.front().second);
-    to_forget_.pop_front();
-    if (found != by_id_.end()) forget_spent(*found->second);
+  TICKREC_ASSERT(!has_changes());
+  for (; !to_forget_.empty() && to_forget_.front().first <= clock_.now(); to_forget_.pop_front()) {
+    forget_spent(to_forget_.front().second);
+    if (!has_changes()) trim();
   }
 }
 
@@ -404,26 +366,15 @@ bool Marks::is_spent(const Mark& mark, const KnownTombstone& tombstone) const {
          std::ranges::none_of(mark.holds, is_ended_by_it);
 }
 
-void Marks::forget_spent(Mark& mark) {
-  const MarkId id = mark.id;
-  std::erase_if(mark.tombstones,
-                [&](const KnownTombstone& tombstone) { return is_spent(mark, tombstone); });
-  if (is_empty(mark) && mark.readers.expired()) {
-    if (mark.state) --counts_.at(*mark.state);
-    if (mark.counts_as_purged) --purged_;
-    if (const auto others = by_session_.find(session_of(mark)); others != by_session_.end()) {
-      others->second.erase(&mark);
-      if (others->second.empty()) by_session_.erase(others);
-    }
-    without_copies_.erase(id);
-    unordered_.back()->place = mark.place;
-    unordered_.at(mark.place) = unordered_.back();
-    unordered_.pop_back();
-    by_id_.erase(id);
-    marks_.erase(id);
-  } else if (is_empty(mark) || !mark.tombstones.empty()) {
+void Marks::forget_spent(MarkId id) {
+  const Mark* const mark = find(id);
+  if (mark == nullptr) return;
+  const auto is_over = [&](const KnownTombstone& tombstone) { return is_spent(*mark, tombstone); };
+  const bool is_all_over = std::ranges::all_of(mark->tombstones, is_over);
+  if (is_all_over && has_only_tombstones(*mark) && mark->readers.expired()) return erase(id);
+  if (!is_all_over || has_only_tombstones(*mark))
     to_forget_.emplace_back(clock_.now() + tombstone_recency_, id);
-  }
+  if (std::ranges::any_of(mark->tombstones, is_over)) std::erase_if(change(id).tombstones, is_over);
 }
 
 bool Marks::may_get_copies(const KnownHold& hold) const {
@@ -433,64 +384,26 @@ bool Marks::may_get_copies(const KnownHold& hold) const {
 }
 
 std::vector<Mark*> Marks::settle(bool all_heard, size_t zones) {
-  const Goal goal = Goal{copies_, zones >= 2 && copies_ >= 2 ? 2U : 0U};
-  if (std::exchange(zones_needed_, goal.zones) != goal.zones) {
-    for (const Mark* mark : unordered_) change(mark->id, nullptr);
-  }
-  if (std::exchange(all_heard_, all_heard) != all_heard) {
-    for (const MarkId& id : std::exchange(without_copies_, {})) change(id, nullptr);
-  }
+  set_outlook({Goal{copies_, zones >= 2 && copies_ >= 2 ? 2U : 0U}, all_heard});
   for (auto* waiting : {&being_made_, &awaited_}) {
     for (; !waiting->empty() && waiting->front().first <= clock_.now(); waiting->pop_front()) {
       const Mark* mark = find(waiting->front().second);
       if (mark != nullptr && std::ranges::any_of(mark->holds, &KnownHold::being_made))
-        change(mark->id, nullptr);
+        change(mark->id);
     }
   }
-  for (Mark* changed : changed_) {
-    Mark& mark = *changed;
-    mark.changed = false;
-    note_bad_packs(mark);
-    link_packs(mark, copies_);
-    const bool has_enrolled_window = std::ranges::any_of(mark.holds, [](const KnownHold& hold) {
-      return hold.enrolled && !hold.ended && reach_of(hold) == protocol::MarkSummary::HELD;
-    });
-    for (KnownHold& hold : mark.holds) {
-      hold.being_made = hold.being_made && may_get_copies(hold);
-      hold.has_stand_in = has_enrolled_window;
-    }
-    // A saved window stays with no copy, so that its mark is reported as lost and never as unknown.
-    std::erase_if(mark.holds, [&](const KnownHold& hold) {
-      const bool over = hold.copies.empty() && !hold.enrolled && (hold.ended || !hold.saved);
-      if (over) mark_of_hold_.erase(hold.id);
-      return over;
-    });
-    if (is_empty(mark)) to_forget_.emplace_back(clock_.now() + tombstone_recency_, mark.id);
-    if (mark.state) --counts_.at(*mark.state);
-    if (mark.counts_as_purged) --purged_;
-    const bool was_listed = is_listed(mark);
-    mark.state = mark.assess(goal);
-    if (!was_listed && is_listed(mark)) by_age_[{mark.info.made_unix_ms(), mark.id}] = &mark;
-    if (was_listed && !is_listed(mark)) by_age_.erase({mark.info.made_unix_ms(), mark.id});
-    // Repair may have put a copy on a recorder that has not been heard since.
-    if (mark.state == protocol::MarkSummary::LOST) {
-      without_copies_.insert(mark.id);
-      if (!all_heard) mark.state = protocol::MarkSummary::UNREACHABLE;
-    }
-    mark.counts_as_purged = mark.purge() != nullptr;
-    if (mark.counts_as_purged) ++purged_;
-    if (mark.state) ++counts_.at(*mark.state);
-    if (mark.is_out_of_reach) --out_of_reach_;
-    mark.is_out_of_reach =
-        mark.state == protocol::MarkSummary::UNREACHABLE || has_steps_out_of_reach(mark);
-    if (mark.is_out_of_reach) ++out_of_reach_;
-    if (!mark.state || mark.counts_as_purged || is_beyond_doubt(mark)) {
-      unvouched_.erase(mark.id);
-    } else if (unvouched_.insert(mark.id).second) {
-      doubt(mark.id);  // However new it looks, its report may be older than its purge.
-    }
+  std::vector<Mark*> changed = take_changed();
+  for (Mark* mark : changed) {
+    for (KnownHold& hold : mark->holds) hold.being_made = hold.being_made && may_get_copies(hold);
+    note_bad_packs(*mark);
+    const bool was_doubted = was_unvouched(*mark);
+    refile(*mark);
+    if (is_empty(*mark)) to_forget_.emplace_back(clock_.now() + tombstone_recency_, mark->id);
+    // However new it looks, its report may be older than its purge.
+    if (is_unvouched(*mark) && !was_doubted) doubt(mark->id);
+    if (is_beyond_doubt(*mark)) doubts_.erase(mark->id);
   }
-  return std::exchange(changed_, {});
+  return changed;
 }
 
 std::vector<format::Tombstone> Marks::missed_by(Recorder& recorder, size_t limit) const {
@@ -502,11 +415,6 @@ std::vector<format::Tombstone> Marks::missed_by(Recorder& recorder, size_t limit
     id = missed.size() == before ? recorder.unaware.erase(id) : std::next(id);
   }
   return missed;
-}
-
-const Mark* Marks::find(const MarkId& id) const {
-  const auto at = by_id_.find(id);
-  return at == by_id_.end() ? nullptr : at->second;
 }
 
 }  // namespace tickrec::gateway

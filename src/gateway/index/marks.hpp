@@ -1,60 +1,58 @@
 #pragma once
 
-#include <array>
 #include <deque>
-#include <map>
 #include <set>
-#include <unordered_map>
 #include <vector>
 
-#include "gateway/index/mark.hpp"
+#include "gateway/index/mark_store.hpp"
 
 namespace tickrec::gateway {
 
-// The same for texts that differ only in case, or in how their accents are encoded.
-std::string fold_case(std::string text);
-
-// Its row in the ledger would have been changed by a purge, or by the withdrawal of a window.
-bool is_beyond_doubt(const Mark& mark);
-
 // Which recorders have which holds, and what the ledger says of their marks. A purged mark is
-// forgotten some minutes after its last copy. So a pointer to a mark is valid only until the next
-// wait. Changes come in batches, each ended by settle().
-class Marks {
+// forgotten some minutes after its last copy. Changes come in batches, each ended by settle().
+class Marks : public MarkStore {
  public:
-  Marks(const os::Loop& clock, unsigned copies, os::Duration tombstone_recency)
-      : clock_(clock), copies_(copies), tombstone_recency_(tombstone_recency) {}
+  Marks(const os::Loop& clock, cache::Database& database, Fleet& fleet, const MemoryLimits& limits,
+        unsigned copies, os::Duration tombstone_recency);
 
   void put(Recorder& recorder, const protocol::HoldEntry& entry);
-  void drop(Recorder& recorder, const HoldId& hold);
+  void drop(Recorder& recorder, const HoldId& id);
   // A purge that is not known to be `in_ledger` is doubted, and is passed on to no recorder.
   void put(const format::Tombstone& tombstone, bool in_ledger);
   // An edit on a recorder that has yet to be upgraded. It is shown until the ledger has them all.
   void put(const format::Fact& fact);
-  void drop_unimported();
-  // Drops what the recorder's newest listing has not named.
+  static bool has_unimported(const Mark& mark);
+  void drop_unimported(const MarkId& id);
+  // Drops the copies that the recorder no longer stands by. Marks on disk lose them as they are
+  // read.
   void drop_unlisted(Recorder& recorder);
-  // Its copies now count for more or less than they did.
-  void reassess(const Recorder& recorder);
-  void reassess(const MarkId& id) {
-    if (find(id) != nullptr) change(id, nullptr);
-  }
+  // Files the mark as it now is.
+  void touch(const MarkId& id);
   // On its maker's word. False if the hold is not known.
   bool set_saved(const HoldId& id);
 
   // A row of the ledger about a mark. No value erases it.
   void put_row(BytesView key, std::optional<BytesView> value);
-  // Rows that are not put between these two no longer exist.
+  // Rows that are not put between these two no longer exist. Drop them before the second.
   void begin_snapshot();
+  bool has_old_rows(const Mark& mark) const;
+  void drop_old_rows(const MarkId& id);
   void end_snapshot();
-  uint64_t snapshot() const { return snapshot_; }  // How many have begun.
+  bool is_loading() const { return is_loading_; }
+  uint32_t snapshot() const { return snapshot_; }  // How many have begun.
+
+  // Takes up what an earlier process saved. Call revive() for each mark that was_restless().
+  void recall(uint64_t run, uint32_t snapshot);
+  // Whether that process may have been waiting to do something about it.
+  static bool was_restless(const Mark& mark);
+  void revive(const MarkId& id);
 
   // The ledger's purges and withdrawals are too many to follow. These marks may have some.
   const std::set<MarkId>& doubts() const { return doubts_; }
-  void doubt(const MarkId& id) { doubts_.insert(id); }
+  void doubt(const MarkId& id);
   void end_doubt(const MarkId& id) { doubts_.erase(id); }
   // The ledger has a new one. Doubts every mark whose rows would not show that it is theirs.
-  void doubt_unvouched() { doubts_.insert(unvouched_.begin(), unvouched_.end()); }
+  void doubt_unvouched();
   // The ledger has no such purge.
   void disown_purge(const MarkId& id);
 
@@ -66,53 +64,25 @@ class Marks {
   // The tombstones for holds that the recorder still has, up to `limit`.
   std::vector<format::Tombstone> missed_by(Recorder& recorder, size_t limit) const;
 
-  const Mark* find(const MarkId& id) const;
-  const std::map<MarkId, Mark>& all() const { return marks_; }
-  // The same. A walk through these need not wait for one mark's memory to find the next.
-  const std::vector<Mark*>& unordered() const { return unordered_; }
-  // Those that a list shows by default, which is all with a state but RELEASED. Oldest first.
-  using ByAge = std::map<std::pair<int64_t, MarkId>, const Mark*>;
-  const ByAge& by_age() const { return by_age_; }
-  using BySession = std::map<SessionId, std::set<const Mark*>>;
-  const BySession& by_session() const { return by_session_; }
-  uint64_t purged() const { return purged_; }
-  uint64_t out_of_reach() const { return out_of_reach_; }
-  uint64_t count(MarkState state) const { return counts_.at(state); }
-
  private:
-  Mark& change(const MarkId& id, Recorder* recorder);
-  void describe(Mark& mark, const format::MarkInfo& info, const format::SessionInfo& session);
+  KnownHold* change_hold(const HoldId& id);  // Or null.
   void put_standing(Mark& mark, const ledger::MarkRow& row);
   void put_edit(Mark& mark, BytesView key, std::optional<BytesView> value) const;
   bool may_get_copies(const KnownHold& hold) const;
   bool is_spent(const Mark& mark, const KnownTombstone& tombstone) const;
-  void forget_spent(Mark& mark);
+  void forget_spent(MarkId id);
 
   const os::Loop& clock_;
   unsigned copies_;
   os::Duration tombstone_recency_;
-  std::map<MarkId, Mark> marks_;
-  std::unordered_map<MarkId, Mark*> by_id_;  // Much faster, where order does not matter.
-  std::vector<Mark*> unordered_;
-  ByAge by_age_;
-  BySession by_session_;
-  std::unordered_map<HoldId, MarkId> mark_of_hold_;
-  std::vector<Mark*> changed_;
   std::set<MarkId> doubts_;
-  std::set<MarkId>
-      unvouched_;  // Shown on recorders' word alone. Most are enrolled within a second.
   uint32_t snapshot_ = 0;
   std::deque<std::pair<os::Time, MarkId>> to_forget_;   // When to look at each.
   std::deque<std::pair<os::Time, MarkId>> being_made_;  // When each new follow-up's time is up.
   std::deque<std::pair<os::Time, MarkId>>
       awaited_;  // The same for windows first heard of from the ledger.
   bool is_loading_ = false;
-  std::set<MarkId> without_copies_;
-  bool all_heard_ = false;
-  size_t zones_needed_ = 0;
-  uint64_t purged_ = 0;
-  uint64_t out_of_reach_ = 0;
-  std::array<uint64_t, protocol::MarkSummary::State_ARRAYSIZE> counts_{};
+  bool is_loaded_ = false;
 };
 
 }  // namespace tickrec::gateway

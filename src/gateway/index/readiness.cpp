@@ -27,6 +27,10 @@ Readiness::Readiness(os::Loop& loop, Index& index, std::function<bool()> is_behi
 os::Task<> Readiness::watch() {
   for (;;) {
     co_await os::sleep(loop_, caught_up_ ? 500ms : 50ms);
+    if (std::exchange(fresh_starts_, index_.fresh_starts()) != index_.fresh_starts()) {
+      caught_up_ = false;
+      started_ = loop_.now();
+    }
     index_.check_presence(is_behind_());
     doubt_.review(index_.fleet(), is_behind_());
     check_contact();
@@ -35,7 +39,7 @@ os::Task<> Readiness::watch() {
     if (caught_up_ == was_caught_up) continue;
     became_caught_up_.notify();
     log::info("caught up", "recorders", index_.fleet().all().size(), "silent",
-              index_.fleet().silent(), "marks", index_.marks().all().size(), "took_ms",
+              index_.fleet().silent(), "marks", index_.marks().size(), "took_ms",
               (loop_.now() - started_) / 1ms);
   }
 }
@@ -81,13 +85,13 @@ os::Task<> Readiness::catch_up_after_pause() {
 }
 
 os::Task<> Readiness::catch_up() {
-  if (caught_up_) {
+  if (caught_up()) {
     co_await catch_up_after_pause();
     while (is_regaining_contact()) co_await os::sleep(loop_, 25ms);
   } else {
     co_await became_caught_up_.wait_for(kRequestTime);
   }
-  if (caught_up_) co_return;
+  if (caught_up()) co_return;
   fail(Cause::kUnavailable, "this gateway is still catching up: {} of {} recorders have reported",
        index_.fleet().all().size() - index_.fleet().silent(), index_.fleet().all().size());
 }

@@ -14,11 +14,14 @@ class Readiness {
  public:
   Readiness(os::Loop& loop, Index& index, std::function<bool()> is_behind);
 
-  // True once the recorders have reported, or been waited for long enough. It then stays true.
-  bool caught_up() const { return caught_up_; }
+  // True once the recorders have reported, or been waited for long enough. It then stays true,
+  // unless the index is damaged.
+  bool caught_up() const {
+    return caught_up_ && index_.is_sound() && fresh_starts_ == index_.fresh_starts();
+  }
   // Whether a copy that the index lacks is really missing, so that repair may act (rule 18).
   bool trusts_view() const {
-    return caught_up_ && doubt_.is_over() && !index_.has_unasked_silence();
+    return caught_up() && doubt_.is_over() && !index_.has_unasked_silence();
   }
   // Throws kUnavailable if that takes too long. Also waits a little if the recorders are coming
   // back after all were silent, or if this gateway has just been paused.
@@ -49,6 +52,7 @@ class Readiness {
   os::Time first_heard_ = os::kNever;
   os::Time in_contact_since_ = os::kNever;  // With any recorder.
   bool caught_up_ = false;
+  uint64_t fresh_starts_ = 0;
   os::Signal became_caught_up_;
   os::Scope tasks_;
 };

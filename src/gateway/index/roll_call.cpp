@@ -52,7 +52,7 @@ void RollCall::find_strangers() {
   std::set<os::Address> addresses;
   if (index_.fleet().all().empty()) addresses.insert(seeds_.begin(), seeds_.end());
   for (const auto& [id, recorder] : index_.fleet().all()) {
-    if (recorder.listing == 0 && !recorder.retired) addresses.insert(recorder.info.address());
+    if (!recorder.has_reported() && !recorder.retired) addresses.insert(recorder.info.address());
   }
   std::erase_if(strangers_, [&](const auto& any) { return !addresses.contains(any.first); });
   for (const os::Address& address : addresses)

@@ -61,9 +61,8 @@ protocol::Seeds Locator::any_recorders() const {
 std::optional<Match> Locator::from_index(const Subject& subject) const {
   Match match;
   if (subject.kind() == Subject::SESSION) {
-    const KnownSession* session =
-        Prefix<SessionId>(subject.prefix())
-            .find_in(index_.sessions().all(), [](const KnownSession&) { return true; });
+    const KnownSession* session = index_.sessions().find(Prefix<SessionId>(subject.prefix()));
+    index_.require_sound_since(index_.fresh_starts());
     if (session == nullptr) return std::nullopt;
     match.set_id(session->id.bytes());
     for (const KnownSession::Part& part : session->parts) {
@@ -71,10 +70,8 @@ std::optional<Match> Locator::from_index(const Subject& subject) const {
     }
     return match;
   }
-  const Mark* mark =
-      Prefix<MarkId>(subject.prefix()).find_in(index_.marks().all(), [](const Mark& of) {
-        return of.state.has_value();
-      });
+  const Mark* mark = index_.marks().find(Prefix<MarkId>(subject.prefix()));
+  index_.require_sound_since(index_.fresh_starts());
   if (mark == nullptr) return std::nullopt;
   match.set_id(mark->id.bytes());
   for (const Recorder* holder : mark->holders()) match.add_holders(holder->info.address());
@@ -211,9 +208,11 @@ os::Task<LocateMark::Reply> Locator::locate(LocateMark request) {
 // others since they fell silent.
 unsigned Locator::unheard_of(const SessionId& session, os::Time began,
                              const std::set<os::Address>& asked) const {
+  const KnownSession* const known = index_.sessions().find(session);
+  index_.require_sound_since(index_.fresh_starts());
   const unsigned unheard = std::ranges::count_if(index_.fleet().all(), [&](const auto& entry) {
     const Recorder& recorder = entry.second;
-    if (!recorder.sessions.contains(session)) return !recorder.listed;
+    if (known == nullptr || known->part_on(recorder) == nullptr) return !recorder.listed;
     return !recorder.up() ||
            (recorder.up_since >= began && !asked.contains(recorder.info.address()));
   });

@@ -27,7 +27,8 @@ os::Task<> fill_page(const Index& index, LedgerFeed& feed, MarkId first, MarkId 
         co_await feed.read_purges(first, last, kLongestPage + 1);
     for (const format::Tombstone& purge : purges | std::views::take(kLongestPage)) {
       const MarkId id(purge.mark());
-      if (const Mark* known = index.marks().find(id); known != nullptr && known->release())
+      Mark spare;
+      if (const Mark* known = index.marks().peek(id, spare); known != nullptr && known->release())
         continue;
       if (std::cmp_equal(reply.marks_size(), limit)) {
         reply.set_next(fmt::format("{}{}", kPurgedPage, id));

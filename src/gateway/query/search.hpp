@@ -1,10 +1,10 @@
 #pragma once
 
 #include "gateway/index/index.hpp"
-#include "gateway/index/mark_age.hpp"
+#include "gateway/query/mark_matcher.hpp"
 #include "gateway/query/search_turns.hpp"
 
-// Searches read the index, in memory, and build only the page that was asked for.
+// Searches read the index's cards, and build only the page that was asked for.
 namespace tickrec::gateway {
 
 constexpr size_t kLongestPage = 5000;
@@ -22,8 +22,5 @@ std::function<bool(const Mark&)> matcher_for(const Index& index, const protocol:
 
 SearchSize size_of(const Index& index, const protocol::SearchMarks& request);
 SearchSize size_of(const Index& index, const protocol::SearchSessions& request);
-
-// Whether `name` is its machine, its address, its host or the start of its id.
-bool is_called(const protocol::RecorderInfo& recorder, const std::string& name);
 
 }  // namespace tickrec::gateway

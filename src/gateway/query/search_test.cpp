@@ -171,15 +171,16 @@ TEST_F(SearchTest, SessionsComeNewestFirstWithOrWithoutAFilter) {
   EXPECT_EQ(starts("swamp", false), "");
 }
 
-TEST(Prefix, FindsOneValueOrSaysWhyNot) {
-  const std::map<RecorderId, int> values{{RecorderId::parse("ab10000000000000"), 1},
-                                         {RecorderId::parse("ab2fffffffffffff"), 2}};
-  const auto find = [&](const char* hex) {
-    return Prefix<RecorderId>(hex).find_in(values, [](int) { return true; });
-  };
-  EXPECT_EQ(*find("AB2"), 2);
+TEST_F(SearchTest, APrefixFindsOneMarkOrSaysWhyNot) {
+  for (const char* id : {"ab100000000000000000", "ab2fffffffffffffffff"}) {
+    format::Hold hold = fake_hold(random, fake_session(random));
+    hold.mutable_mark()->set_id(from_hex(id));
+    put(hold, {0, 1, 2});
+  }
+  const auto find = [&](const char* hex) { return index.marks().find(Prefix<MarkId>(hex)); };
+  EXPECT_EQ(find("AB2")->id.hex(), "ab2fffffffffffffffff");
   EXPECT_EQ(find("ab3"), nullptr);
-  for (const char* bad : {"ab", "", "abg", "ab100000000000000"})
+  for (const char* bad : {"ab", "", "abg", "ab1000000000000000000"})
     EXPECT_THROW(find(bad), Error) << bad;
 }
 

@@ -11,8 +11,8 @@ constexpr double kWorkOfAllEachSecond = 2 * kWorkOfATokenEachSecond;
 // A list of a whole fleet's 50,000 marks, with a filter, is not slowed the first time.
 constexpr double kBurstSeconds = 5;
 constexpr size_t kMostWaiting = 1000;
-constexpr uint64_t kScannedForEachListed = 20;  // Which cost about the same.
-constexpr size_t kLeastEntryBytes = 100;        // So a short reply shows that few were listed.
+constexpr uint64_t kScannedForEachListed = 250;  // Which cost about the same.
+constexpr size_t kLeastEntryBytes = 100;         // So a short reply shows that few were listed.
 
 }  // namespace
 

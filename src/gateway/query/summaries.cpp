@@ -144,8 +144,8 @@ GetStatus::Reply summarize(const Index& index, os::Time now) {
     (*status.mutable_marks())[state] = index.marks().count(static_cast<MarkState>(state));
   }
   (*status.mutable_marks())[MarkSummary::RELEASED] += index.forgotten_purges();
-  status.set_sessions(index.sessions().all().size());
-  const std::vector<const KnownSession*> live = index.sessions().live(index.fleet());
+  status.set_sessions(index.sessions().size());
+  const std::vector<const KnownSession*> live = index.sessions().live();
   status.set_live_sessions(live.size());
   for (const KnownSession* session : live) add_report(*status.mutable_ticks(), session->report);
   warn_of_index(status, index, now);

@@ -218,6 +218,12 @@ void warn_of_marks(GetStatus::Reply& status, const Marks& marks) {
 
 void warn_of_index(GetStatus::Reply& status, const Index& index, os::Time now) {
   warn_of_marks(status, index.marks());
+  if (!index.disk_trouble().empty()) {
+    status.add_warnings(
+        fmt::format("this gateway cannot save its index, so it needs more memory and will restart "
+                    "slowly: {}",
+                    index.disk_trouble()));
+  }
   warn_of_room(status, index);
   warn_of_silence(status, index);
   warn_of_small_disks(status, index.fleet());

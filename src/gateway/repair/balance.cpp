@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kRecordersInRound = 10;
 constexpr size_t kRecordersForEachWithRoom = 5;
+// Of one recorder in one round. It looks at no more, and takes them to be like the rest.
+constexpr size_t kMostMarks = 1000;
 
 double percent_of_share(const Recorder& recorder, unsigned percent) {
   return static_cast<double>(recorder.usage.share_bytes()) * percent / 100;
@@ -51,7 +53,8 @@ bool can_move(const Index& index, const KnownHold& hold, const Recorder& from, c
 
 class Balancer {
  public:
-  Balancer(const Index& index, os::Time now) : index_(index), now_(now) {
+  Balancer(const Index& index, os::Time now, size_t round)
+      : index_(index), now_(now), round_(round) {
     std::ranges::copy_if(index.fleet().ring(), std::back_inserter(roomy_), &Recorder::roomy);
   }
 
@@ -80,11 +83,18 @@ class Balancer {
   // Marks share bytes, so what one frees is taken to be its part of all that is on the shelf.
   // Returns what is left of the excess.
   double move(const Recorder& from, Shelf shelf, double shelf_bytes, double excess_bytes) {
-    std::vector<const Mark*> marks = marks_on(from);
-    std::erase_if(marks,
-                  [&](const Mark* mark) { return mark->is_binned() != (shelf == Shelf::kBin); });
+    const auto is_on_shelf = [&](const Mark& likeness) {
+      return likeness.is_binned() == (shelf == Shelf::kBin) &&
+             std::ranges::any_of(likeness.holds,
+                                 [&](const auto& hold) { return is_on(hold, from); });
+    };
+    std::vector<const Mark*> marks = some_marks(from, is_on_shelf);
     double unshared_bytes = 0;
     for (const Mark* mark : marks) unshared_bytes += bytes_of(*mark);
+    if (!marks.empty()) {
+      unshared_bytes *= static_cast<double>(index_.marks().count(is_on_shelf, &from)) /
+                        static_cast<double>(marks.size());
+    }
     const double weight = shelf_bytes / std::max(unshared_bytes, 1.0);
 
     std::erase_if(marks, [&](const Mark* mark) {
@@ -104,12 +114,10 @@ class Balancer {
   }
 
   // Those that share the most are side by side, since a move frees little until they follow.
-  std::vector<const Mark*> marks_on(const Recorder& recorder) const {
+  std::vector<const Mark*> some_marks(const Recorder& recorder, const LikenessTest& test) const {
     std::vector<const Mark*> marks;
-    for (const MarkId& id : recorder.marks) {
-      const Mark* mark = index_.marks().find(id);
-      if (std::ranges::any_of(mark->holds, [&](const auto& hold) { return is_on(hold, recorder); }))
-        marks.push_back(mark);
+    for (const MarkId& id : index_.marks().sample(test, recorder, kMostMarks, round_)) {
+      if (const Mark* mark = index_.marks().find(id)) marks.push_back(mark);
     }
     std::ranges::sort(marks, {}, [](const Mark* mark) {
       return std::tuple(BytesView(mark->session.id()), mark->info.step(), mark->id);
@@ -151,6 +159,7 @@ class Balancer {
 
   const Index& index_;
   os::Time now_;
+  size_t round_;
   std::vector<const Recorder*> roomy_;
   std::map<const Recorder*, double> arriving_bytes_;
 };
@@ -171,7 +180,7 @@ Moves plan_moves(const Index& index, os::Time now, size_t round) {
   }
   if (crowded.empty() || std::ranges::none_of(index.fleet().ring(), &Recorder::roomy)) return {};
   const size_t first = crowded.size() > kRecordersInRound ? round * kRecordersInRound : 0;
-  Balancer balancer(index, now);
+  Balancer balancer(index, now, round);
   for (size_t i = 0; i < std::min(crowded.size(), kRecordersInRound); ++i) {
     const Recorder& recorder = *crowded[(first + i) % crowded.size()];
     if (recorder.usage.excess_bin_bytes() > 0) balancer.relieve_bin(recorder);

@@ -9,6 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kMarksInRound = 200;
+constexpr size_t kCardsInRound = 2000;  // Marks that are cold already are passed over unread.
 constexpr os::Duration kRoundGap = 10ms;
 constexpr os::Duration kRest = 1s;
 constexpr size_t kMostWaiting = 2000;
@@ -90,22 +91,33 @@ std::vector<ColdMover::Destination> ColdMover::find_destinations() const {
   return found;
 }
 
-std::vector<ColdMover::Place> ColdMover::hot_marks(const Place& place, int64_t made_by_unix_ms,
-                                                   size_t limit) const {
-  std::vector<Place> found;
-  const Marks::ByAge& by_age = index_.marks().by_age();
-  for (auto each = by_age.upper_bound(place);
-       each != by_age.end() && each->first.first <= made_by_unix_ms && found.size() < limit; ++each)
-    found.push_back(each->first);
-  return found;
+ColdMover::Stretch ColdMover::stretch_after(const Place& place, int64_t made_by_unix_ms) const {
+  const Groups& groups = index_.marks().groups();
+  const auto is_hot = [&](GroupId group) {
+    const Mark likeness = groups.likeness(group);
+    return std::ranges::any_of(destinations_, [&](const Destination& to) {
+      return std::ranges::any_of(likeness.holds,
+                                 [&](const auto& hold) { return wants_packing(hold, to.store); });
+    });
+  };
+  Stretch stretch{.end = place};
+  size_t cards = 0;
+  index_.marks().table().walk_on(place, [&](const Card& card) {
+    if (card.made_unix_ms > made_by_unix_ms) return false;
+    stretch.has_more = cards++ == kCardsInRound || stretch.hot_marks.size() == kMarksInRound;
+    if (stretch.has_more) return false;
+    stretch.end = {card.made_unix_ms, card.id};
+    if (is_hot(card.group)) stretch.hot_marks.push_back(stretch.end);
+    return true;
+  });
+  return stretch;
 }
 
 // A mark's own date will do: to move it early destroys nothing (rule 29).
 bool ColdMover::go_on() {
   const uint64_t after_ms = std::ranges::max(destinations_, {}, &Destination::after_ms).after_ms;
-  const std::vector<Place> due =
-      hot_marks(place_, host_.loop.unix_ms() - static_cast<int64_t>(after_ms), kMarksInRound);
-  for (const Place& place : due) {
+  const Stretch due = stretch_after(place_, host_.loop.unix_ms() - static_cast<int64_t>(after_ms));
+  for (const Place& place : due.hot_marks) {
     const Mark* const mark = index_.marks().find(place.second);
     for (const Destination& to : destinations_) {
       if (mark == nullptr || move(*mark, to)) continue;
@@ -114,7 +126,8 @@ bool ColdMover::go_on() {
     }
     place_ = place;
   }
-  return due.size() == kMarksInRound && waiting_ < kMostWaiting;
+  place_ = due.end;
+  return due.has_more && waiting_ < kMostWaiting;
 }
 
 bool ColdMover::move(const Mark& mark, const Destination& to) {

@@ -24,8 +24,13 @@ class ColdMover {
 
   os::Task<> run();
   std::vector<Destination> find_destinations() const;
-  // Up to `limit` that are after `place`, were made by then, and may lack a note.
-  std::vector<Place> hot_marks(const Place& place, int64_t made_by_unix_ms, size_t limit) const;
+  struct Stretch {
+    std::vector<Place> hot_marks;  // They may lack a note.
+    Place end;
+    bool has_more = false;
+  };
+  // The next few marks after `place` that were made by then.
+  Stretch stretch_after(const Place& place, int64_t made_by_unix_ms) const;
   // False once it has reached the marks that are too young, or too many must wait.
   bool go_on();
   // False if it must wait for a recorder.

@@ -77,6 +77,22 @@ RepairPlan plan_repair(const Index& index, const Mark& mark, os::Time now, unsig
                       std::move(step->holds), std::move(step->keepers), std::move(step->notes)}};
 }
 
+std::optional<unsigned> repair_rank(const Index& index, const Mark& mark) {
+  const Goal goal{index.copies(), lacks_second_zone(index) ? 2 : index.goal().zones};
+  constexpr unsigned kRanks = 100;
+  std::optional<unsigned> rank;
+  for (const KnownHold& hold : mark.holds) {
+    const size_t hot = std::ranges::count_if(hold.copies, &Copy::is_hot);
+    size_t all = hot;
+    for (const auto& packed : hold.packed) all += packed.places.size();
+    if (hold.ended || (goal.met_by(hold.standing()) && (hot == 0 || all <= goal.machines)))
+      continue;
+    const unsigned kind = (mark.is_binned() ? 2 : 0) + (hold.is_window() || hold.packing ? 0 : 1);
+    rank = std::min<unsigned>(rank.value_or(UINT_MAX), kind * kRanks + hold.spread().machines());
+  }
+  return rank;
+}
+
 bool is_safe_from_drain(const Index& index, const Mark& mark, const Recorder& draining) {
   return std::ranges::all_of(mark.holds, [&](const KnownHold& hold) {
     return hold.ended || hold.copy_on(draining) == nullptr ||
@@ -84,6 +100,24 @@ bool is_safe_from_drain(const Index& index, const Mark& mark, const Recorder& dr
            (protocol::is_spread_enough(index.fleet(), index.goal(), hold) &&
             !is_only_second_zone(index, hold, draining));
   });
+}
+
+// A likeness has no size, and so fits where its marks may not. It is never the safer for that.
+uint64_t marks_unsafe_from_drain(const Index& index, const Recorder& draining) {
+  const auto is_unsafe = [&](const Mark& mark) {
+    return !is_safe_from_drain(index, mark, draining);
+  };
+  const auto is_surely_unsafe = [&](const Mark& likeness) {
+    return !likeness.is_binned() && std::ranges::any_of(likeness.holds, [&](const KnownHold& hold) {
+      return !hold.ended && hold.copy_on(draining) != nullptr &&
+             !index.goal().in_two_zones().met_by(hold.standing());
+    }) && is_unsafe(likeness);
+  };
+  uint64_t unsafe = index.marks().count(is_surely_unsafe, &draining);
+  index.marks().for_each(
+      [&](const Mark& likeness) { return is_unsafe(likeness) && !is_surely_unsafe(likeness); },
+      &draining, [&](const Mark& mark) { unsafe += is_unsafe(mark) ? 1 : 0; });
+  return unsafe;
 }
 
 bool is_in_need_of_copy(const Index& index, const Mark& mark) {
@@ -98,15 +132,23 @@ size_t marks_it_may_have_unreported(const Index& index, const Recorder& draining
   if (!draining.draining || draining.up() || draining.closed()) return 0;
   const os::Time told = draining.drain_heard_of + kSilence;
   const auto lacks_a_copy = [&](const KnownHold& hold) {
-    return hold.is_window() && !hold.ended && hold.first_seen > draining.last_heard &&
-           hold.first_seen <= told && !hold.copies.empty() && hold.copies.size() < index.copies();
+    return hold.is_window() && !hold.ended && !hold.copies.empty() &&
+           hold.copies.size() < index.copies();
   };
-  return std::ranges::count_if(index.marks().all(), [&](const auto& entry) {
+  const auto may_be_there = [&](const KnownHold& hold) {
+    return lacks_a_copy(hold) && hold.first_seen > draining.last_heard && hold.first_seen <= told;
+  };
+  const auto is_short_elsewhere = [&](const Mark& likeness) {
+    return !likeness.has_copy_on(draining) && std::ranges::any_of(likeness.holds, lacks_a_copy);
+  };
+  size_t count = 0;
+  index.marks().for_each(is_short_elsewhere, nullptr, [&](const Mark& mark) {
     // A released mark may have given copies up.
-    return !draining.marks.contains(entry.first) &&
-           (!entry.second.is_binned() || is_in_need_of_copy(index, entry.second)) &&
-           std::ranges::any_of(entry.second.holds, lacks_a_copy);
+    if ((!mark.is_binned() || is_in_need_of_copy(index, mark)) &&
+        std::ranges::any_of(mark.holds, may_be_there))
+      ++count;
   });
+  return count;
 }
 
 Wish wish_for(const Index& index, const Mark& mark, unsigned attempt) {

@@ -30,8 +30,13 @@ struct RepairPlan {
 // Each `attempt` after the first tries other recorders.
 RepairPlan plan_repair(const Index& index, const Mark& mark, os::Time now, unsigned attempt);
 
+// Whether a plan for it may have an order: it lacks a copy, or has one too many. If so, a lower
+// rank is more urgent. A likeness will do.
+std::optional<unsigned> repair_rank(const Index& index, const Mark& mark);
+
 // Whether the mark would have all its copies without the recorders that are draining.
 bool is_safe_from_drain(const Index& index, const Mark& mark, const Recorder& draining);
+uint64_t marks_unsafe_from_drain(const Index& index, const Recorder& draining);
 // Not just of a third zone, or of more copies while it is released.
 bool is_in_need_of_copy(const Index& index, const Mark& mark);
 // The marks of which a silent recorder may have taken a copy since its last report, and before it

@@ -8,6 +8,8 @@ namespace {
 using Kind = RepairOrder::Kind;
 
 constexpr size_t kPlansInRound = 250;  // Requests get a turn between rounds.
+// Enough to keep every recorder busy. The rest stay on disk until their turn.
+constexpr size_t kMostInHand = 10'000;
 // An order's effect shows in the next inventory. Until then the same plan would be made again.
 constexpr auto kReportTime = 250ms;
 // A recorder that has refused a copy is offered no such one for this long, unless a mark needs it.
@@ -52,7 +54,8 @@ Repairer::Repairer(os::Host& host, const Index& index, const Readiness& readines
 
 os::Task<> Repairer::run() {
   for (bool has_moved = false;;) {
-    const bool due = !agenda_.empty() && agenda_.begin()->first <= host_.loop.now();
+    const bool due = (!agenda_.empty() && agenda_.begin()->first <= host_.loop.now()) ||
+                     (!backlog_.empty() && queued() < kMostInHand);
     const bool busy = readiness_.trusts_view() && (due || (has_moved && !queues_.empty()));
     const bool press_waits = host_.loop.now() < index_.fleet().outsized_at() + kSettle;
     co_await os::sleep(host_.loop, 2ms);
@@ -61,11 +64,15 @@ os::Task<> Repairer::run() {
     view_trusted_ = host_.loop.now();
     // Marks that were saved while a zone was out of reach can now be spread over it.
     if (std::exchange(zones_, index_.goal().zones) < index_.goal().zones) {
-      for (const auto& [id, mark] : index_.marks().all()) review(id);
+      const Groups& groups = index_.marks().groups();
+      for (GroupId group = 0; group < groups.limit(); ++group) {
+        if (groups[group].marks > 0) review_group(groups.likeness(group));
+      }
     }
     const bool is_balancing_due =
         host_.loop.now() >= balanced_at_ + kSettle || index_.fleet().outsized_at() > balanced_at_;
     if (queues_.empty() && running_.empty() && is_balancing_due) balance();
+    review_backlog();
     review_due();
     has_moved = start_some();
     if (queues_.empty() && !due) history_.work();
@@ -75,7 +82,58 @@ os::Task<> Repairer::run() {
 void Repairer::balance() {
   balanced_at_ = host_.loop.now();
   moves_ = plan_moves(index_, host_.loop.now(), balancings_++);
-  for (const auto& [mark, move] : moves_) review(mark);
+  for (const auto& [mark, move] : moves_) review_at(mark, host_.loop.now());
+}
+
+void Repairer::review(const Mark& mark) {
+  const std::optional<unsigned> rank = repair_rank(index_, mark);
+  if (!rank && !moves_.contains(mark.id) && !retries_.contains(mark.id)) {
+    if (const auto due = due_.extract(mark.id)) agenda_.erase({due.mapped(), mark.id});
+  } else if (rank && due_.size() >= kMostInHand && !due_.contains(mark.id)) {
+    backlog_.add(mark.group, *rank);
+  } else {
+    review_at(mark.id, host_.loop.now());
+  }
+}
+
+void Repairer::review_group(const Mark& likeness) {
+  if (const std::optional<unsigned> rank = repair_rank(index_, likeness))
+    backlog_.add(likeness.group, *rank);
+}
+
+void Repairer::review_backlog() {
+  const os::Time now = host_.loop.now();
+  const Groups& groups = index_.marks().groups();
+  std::erase_if(groups_due_, [&](const auto& due) {
+    const auto [group, time] = due;
+    if (time <= now && group < groups.limit() && groups[group].marks > 0)
+      review_group(groups.likeness(group));
+    return time <= now;
+  });
+  if (backlog_.empty() || queued() >= kMostInHand) return;
+  // Or else these would only lengthen the agenda.
+  auto due = agenda_.begin();
+  size_t room = kPlansInRound;
+  for (; room > kPlansInRound / 10 && due != agenda_.end() && due->first <= now; ++due) --room;
+  for (const MarkId& mark :
+       backlog_.take(index_.marks(), room, std::bind_front(&Repairer::has_orders, this)))
+    review_at(mark, now);
+}
+
+// A likeness is as old and as small as can be, so no mark of its group has an order sooner.
+bool Repairer::has_orders(const Mark& likeness) {
+  const RepairPlan plan = plan_repair(index_, likeness, host_.loop.now(), 0);
+  if (!plan.order && plan.look_again != os::kNever) {
+    os::Time& due = groups_due_.try_emplace(likeness.group, plan.look_again).first->second;
+    due = std::min(due, plan.look_again);
+  }
+  return plan.order.has_value();
+}
+
+uint64_t Repairer::queued() const {
+  uint64_t count = 0;
+  for (const auto& [actor, queue] : queues_) count += queue.size();
+  return count;
 }
 
 void Repairer::review_at(const MarkId& mark, os::Time time) {
@@ -132,7 +190,9 @@ std::optional<RepairOrder> Repairer::plan(const MarkId& mark) {
   }
   if (!plan.order) {
     retries_.erase(mark);
-    review_at(mark, plan.look_again);
+    const bool waits_with_group = due_.size() >= kMostInHand / 2 && plan.look_again != os::kNever &&
+                                  !has_orders(index_.marks().groups().likeness(known.group));
+    if (!waits_with_group) review_at(mark, plan.look_again);
   }
   return std::move(plan.order);
 }
@@ -190,7 +250,7 @@ bool Repairer::start(const RecorderId& actor, const Turn& turn) {
   if (!order) return true;
   // If another gateway has done the urgent part, the rest goes to the back.
   if (order->actor->id != actor || order->kind > turn.kind) {
-    review(mark);
+    review_at(mark, host_.loop.now());
     return true;
   }
   if (!dispatcher_.has_room(*order)) return false;
@@ -257,7 +317,8 @@ std::set<MarkId> Repairer::marks_without_room() const {
   std::set<MarkId> marks;
   for (const auto& [id, retry] : retries_) {
     if (retry.refusals < protocol::kTargetsTried) continue;
-    const Mark* mark = index_.marks().find(id);
+    Mark spare;
+    const Mark* mark = index_.marks().peek(id, spare);
     if (mark != nullptr && is_in_need_of_copy(index_, *mark)) marks.insert(id);
   }
   return marks;
@@ -265,9 +326,7 @@ std::set<MarkId> Repairer::marks_without_room() const {
 
 protocol::GetStatus::Repair Repairer::progress() const {
   protocol::GetStatus::Repair progress;
-  uint64_t waiting = history_.waiting();
-  for (const auto& [actor, queue] : queues_) waiting += queue.size();
-  progress.set_waiting(waiting);
+  progress.set_waiting(history_.waiting() + queued() + backlog_.marks_left(index_.marks()));
   progress.set_running(running_.size() + history_.running());
   progress.set_done(dispatcher_.done());
   progress.set_failed(dispatcher_.failed());

@@ -17,7 +17,8 @@ class Repairer {
  public:
   Repairer(os::Host& host, const Index& index, const Readiness& readiness);
 
-  void review(const MarkId& mark) { review_at(mark, host_.loop.now()); }
+  void review(const Mark& mark);
+  void review_group(const Mark& likeness);
   HistoryRepairer& history() { return history_; }
   const HistoryRepairer& history() const { return history_; }
   protocol::GetStatus::Repair progress() const;
@@ -51,6 +52,10 @@ class Repairer {
   void balance();
   void review_at(const MarkId& mark, os::Time time);
   void review_due();
+  void review_backlog();
+  // Whether its marks may have orders now. If not, it comes back to the backlog when they may.
+  bool has_orders(const Mark& likeness);
+  uint64_t queued() const;
   std::optional<RepairOrder> plan(const MarkId& mark);
   // Its target has just refused a copy that was not much larger, and still reports no room.
   bool is_in_vain(const RepairOrder& order, const Mark& mark) const;
@@ -74,6 +79,9 @@ class Repairer {
   // A mark has at most one entry in the agenda, and a few in the queues.
   std::unordered_map<MarkId, os::Time> due_;
   std::set<std::pair<os::Time, MarkId>> agenda_;
+  // Past a limit, and after a change that many share, marks wait by their groups.
+  Backlog backlog_;
+  std::map<GroupId, os::Time> groups_due_;
   std::map<RecorderId, Queue> queues_;  // By the recorder that would be given the order.
   RecorderId last_turn_;
   std::set<MarkId> running_;

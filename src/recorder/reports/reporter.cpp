@@ -27,6 +27,11 @@ constexpr int kSessionEntries = 20'000;
 // new listing is shorter.
 constexpr size_t kMostStaleEntries = 10'000;
 
+// The first that its gateway's process takes from this reporter.
+bool is_opening(const Inventory& inventory) {
+  return inventory.first() || inventory.has_resumes_after();
+}
+
 }  // namespace
 
 Reporter::Reporter(os::Host& host, Store& store, Courier& courier, Owner& owner,
@@ -62,12 +67,13 @@ os::Task<> Reporter::run() {
   for (bool is_repeat = false;;) {
     const bool is_awaited = backlog_.wanted_now || !whole_;
     const Inventory inventory = co_await next_inventory();
+    note_told(inventory);
     const os::Time sent = host_.loop.now();
     const std::optional<Inventory::Reply> reply =
         co_await deliver(inventory, is_awaited || inventory.more());
     if (!reply || reply->start_over()) {
-      if (inventory.first()) co_await os::sleep(host_.loop, kFirstRetry);
-      start_over();
+      if (is_opening(inventory)) co_await os::sleep(host_.loop, kFirstRetry);
+      if (!reply || !resume(*reply)) start_over();
       continue;
     }
     protocol::Append missed;
@@ -98,6 +104,8 @@ os::Task<> Reporter::run() {
 
 void Reporter::start_over() {
   first_ = true;
+  told_holds_.start_over(sequence_ + 1);
+  told_sessions_.start_over(sequence_ + 1);
   whole_ = false;
   revocations_sent_ = 0;
   const std::vector<HoldId> holds = store_.holds.ids();
@@ -108,6 +116,35 @@ void Reporter::start_over() {
   for (const SessionId& id : store_.holds.sessions()) backlog_.sessions.insert(id);
   backlog_.sessions_due = true;
   backlog_.tombstones_sent = 0;
+}
+
+bool Reporter::resume(const Inventory::Reply& reply) {
+  const uint64_t after = reply.resume_after();
+  if (!reply.has_resume_after() || after > sequence_ || !told_holds_.knows_all_after(after) ||
+      !told_sessions_.knows_all_after(after))
+    return false;
+  resumes_after_ = after;
+  whole_ = false;
+  revocations_sent_ = 0;
+  const os::Time since = host_.loop.now() - std::chrono::milliseconds(reply.ages_wanted_ms());
+  for (const HoldId& id : told_holds_.after(after, since)) backlog_.holds.insert(id);
+  for (const SessionId& id : told_sessions_.after(after, since)) {
+    backlog_.sessions.insert(id);
+    backlog_.reports.insert(id);
+  }
+  backlog_.sessions_due = true;
+  backlog_.tombstones_sent = 0;
+  return true;
+}
+
+void Reporter::note_told(const Inventory& inventory) {
+  const auto note = [&](auto& told, const auto& id) {
+    told.note(id, inventory.sequence(), host_.loop.now());
+  };
+  for (const auto& entry : inventory.holds()) note(told_holds_, HoldId(entry.hold().id()));
+  for (const Bytes& id : inventory.dropped_holds()) note(told_holds_, HoldId(id));
+  for (const auto& entry : inventory.sessions()) note(told_sessions_, SessionId(entry.id()));
+  for (const Bytes& id : inventory.dropped_sessions()) note(told_sessions_, SessionId(id));
 }
 
 os::Task<Inventory> Reporter::next_inventory() {
@@ -121,7 +158,8 @@ os::Task<Inventory> Reporter::next_inventory() {
   inventory.set_sequence(++sequence_);
   inventory.set_heartbeat_ms(std::max(period_, heartbeat_ - host_.loop.now()) / 1ms);
   inventory.set_first(std::exchange(first_, false));
-  if (inventory.first()) *inventory.mutable_neighbours() = store_.neighbours.list();
+  if (const auto after = std::exchange(resumes_after_, {})) inventory.set_resumes_after(*after);
+  if (is_opening(inventory)) *inventory.mutable_neighbours() = store_.neighbours.list();
   const std::set<std::string>& revoked = store_.tombstones.revoked_tokens();
   if (std::exchange(revocations_sent_, revoked.size()) < revoked.size())
     inventory.mutable_revoked_tokens()->Add(revoked.begin(), revoked.end());
@@ -130,7 +168,7 @@ os::Task<Inventory> Reporter::next_inventory() {
   add_tombstones(inventory);
   if (store_.tombstones.has_published_after(backlog_.tombstones_sent)) co_return inventory;
   // A gateway cannot tell how long a first inventory has waited, and so how old its holds are.
-  if (inventory.first() && has_timed_holds()) {
+  if (is_opening(inventory) && has_timed_holds()) {
     inventory.set_more(true);
   } else {
     add_holds(inventory);

@@ -5,6 +5,7 @@
 #include "os/scope.hpp"
 #include "protocol/inventory.pb.h"
 #include "recorder/reports/courier.hpp"
+#include "recorder/reports/told.hpp"
 #include "recorder/store/store.hpp"
 
 namespace tickrec::recorder {
@@ -34,6 +35,9 @@ class Reporter {
  private:
   os::Task<> run();
   void start_over();
+  // False if it no longer knows what the gateway has missed.
+  bool resume(const protocol::Inventory::Reply& reply);
+  void note_told(const protocol::Inventory& inventory);
   os::Task<protocol::Inventory> next_inventory();
   bool has_timed_holds() const;
   bool repeat_new_holds(const protocol::Inventory& late);
@@ -53,6 +57,9 @@ class Reporter {
   Backlog backlog_;
   uint64_t sequence_;  // It starts anywhere, so that two reporters are never taken for one.
   bool first_ = true;
+  std::optional<uint64_t> resumes_after_;  // For the next inventory.
+  Told<HoldId> told_holds_;
+  Told<SessionId> told_sessions_;
   bool whole_ = false;
   size_t revocations_sent_ = 0;
   // The gateway of a large fleet asks for a longer one, and only pressing news.
