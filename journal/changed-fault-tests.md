@@ -151,3 +151,10 @@ The two tests of `diverged_marks` and `test_idle_connections_give_way_to_a_new_o
 | Test | Now | Judgement |
 |---|---|---|
 | The simulation's referee | It takes `over_quota` as a reason for a refusal, as it takes `flooding`. Each simulated machine's rooms have a token of their own | A changed promise. It still demands that a recorder answered `SHARE_FULL` |
+
+## The referee of cold stores, when the gateway's index moved to disk
+
+`tickrec-simulate 4 --cold` reported a drop that left a hold in only one store. Its note for the other store was whole on three disks.
+Each of the three had packed the mark itself and made the same note, so no `Keep` had carried it, and the referee knew only notes that it had overheard.
+It now reads notes from the disks too. A store still counts only if its note is on three machines and every object can be read from its packs.
+Half of that scenario's seeds now also run gateways that keep no mark in memory.

@@ -21,6 +21,11 @@ class Examiner {
         gateway_(process_.host(), process_.gatekeeper(), "examiner:1") {
     gateway_.on<protocol::Inventory>(
         protocol::kServers, [this](const auto&, const auto& inventory) { return hear(inventory); });
+    gateway_.on<protocol::Keep>(protocol::kServers, [this](const auto&, const auto& keep) {
+      offered_ = keep.hold();
+      fail(Cause::kRefused, "it is only being read");
+      return protocol::Keep::Reply();
+    });
   }
 
   os::Address address() const { return gateway_.address(); }
@@ -45,6 +50,7 @@ class Examiner {
     for (const auto& [id, note] : notes_) {
       if (!note.damaged()) remains_.notes[id] = MarkId(note.hold().mark().id());
     }
+    for (const auto& [id, mark] : remains_.notes) read_note(recorder, mark, id);
     return remains_;
   }
 
@@ -93,10 +99,29 @@ class Examiner {
     return process_.run(fetcher.fetch(objects, note)).empty();
   }
 
+  // Only a recorder that is to get a copy is shown a note.
+  void read_note(const os::Address& recorder, const MarkId& mark, const HoldId& id) {
+    protocol::CopyHolds order;
+    order.set_mark(mark.bytes());
+    order.add_holds(id.bytes());
+    order.mutable_to()->set_id(Bytes(RecorderId::kSize, 'x'));
+    order.mutable_to()->set_address(address());
+    process_.run(os::attempt(protocol::call(process_.host(), recorder, order, 10s)));
+    const format::Hold hold = std::exchange(offered_, {});
+    protocol::Keep& note = remains_.note_contents.emplace_back();
+    *note.mutable_hold() = hold;
+    std::vector<protocol::Wanted> objects;
+    for (const format::Piece& piece : hold.pieces()) protocol::want(objects, piece);
+    const protocol::Fetcher::Take add = [&](const auto& part) { note.add_objects(part.content()); };
+    protocol::Fetcher fetcher(process_.host(), {recorder});
+    process_.run(fetcher.fetch(objects, add));
+  }
+
   const std::function<bool(const HoldId&)> wanted_;
   bool heard_all_ = false;
   std::set<MarkId> marks_;
   std::map<HoldId, protocol::HoldEntry> notes_;
+  format::Hold offered_;
   std::set<ObjectId> read_;
   Remains remains_;
   sim::Process process_;

@@ -11,8 +11,9 @@ namespace tickrec::simulation {
 
 // What a recorder's folder really has.
 struct Remains {
-  std::map<HoldId, MarkId> holds;  // Those whose every object can be read.
-  std::map<HoldId, MarkId> notes;  // Of packs, that can be read and cover a wanted hold.
+  std::map<HoldId, MarkId> holds;             // Those whose every object can be read.
+  std::map<HoldId, MarkId> notes;             // Of packs, that can be read and cover a wanted hold.
+  std::vector<protocol::Keep> note_contents;  // Each of those, with its objects.
   std::set<MarkId> released;
   std::set<HoldId> withdrawn;
   bool knows_a_ledger = false;

@@ -39,7 +39,10 @@ bool ColdReferee::has_all(const sim::BucketServer& bucket, const HoldId& id,
 }
 
 unsigned ColdReferee::machines_for(const format::Hold& hold, const Disks& disks,
-                                   const std::function<bool(const os::Address&)>& excused) const {
+                                   const std::function<bool(const os::Address&)>& excused) {
+  for (const auto& [address, disk] : disks) {
+    for (const protocol::Keep& note : disk.note_contents) overhear(note);
+  }
   std::set<size_t> stores;
   for (const auto& [id, note] : notes_) {
     if (note.mark().id() != hold.mark().id()) continue;

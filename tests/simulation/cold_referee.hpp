@@ -12,7 +12,8 @@ class ColdReferee {
  public:
   explicit ColdReferee(Studio& studio) : studio_(studio) {}
 
-  // Notes are read as they pass from one recorder to another.
+  // Notes are read as they pass from one recorder to another, and from disks: holders that each
+  // pack a mark make the same note, and none need send it.
   void overhear(const protocol::Keep& keep);
   // Its files were just damaged or destroyed, and a read that is relied on may be from before.
   void on_harm(size_t store) { harmed_.insert(store); }
@@ -23,7 +24,7 @@ class ColdReferee {
   // from it by a note that is on three machines. A recorder that is `excused` may have had the
   // note.
   unsigned machines_for(const format::Hold& hold, const Disks& disks,
-                        const std::function<bool(const os::Address&)>& excused) const;
+                        const std::function<bool(const os::Address&)>& excused);
   // What the stores of these names are declared to count as.
   unsigned machines_named(const google::protobuf::RepeatedPtrField<std::string>& names) const;
 
