@@ -125,6 +125,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Placing rooms by map without hot spots](placement.md)
 - [New recorders take their part, and large ones are repaired by many](growth.md)
 - [A gateway that knows what it does not know](gateway-index.md)
+- [The gateway's index on disk](index-on-disk.md)
 - [A gateway that falls behind](overload.md)
 - [One budget and one detector](one-budget.md)
 - [Rooms stay with their recorders, and do not crowd](staying-put.md)
