@@ -110,9 +110,11 @@ class Reports : public testing::Test {
     return index(name).marks().count(MarkSummary::HELD);
   }
   size_t verified(const std::string& name = "east") {
-    return std::ranges::count_if(index(name).marks().all(), [](const auto& entry) {
-      return entry.second.fact("proof") == "verified";
-    });
+    size_t count = 0;
+    index(name).marks().for_each(
+        [](const gateway::Mark& /*likeness*/) { return true; }, nullptr,
+        [&](const gateway::Mark& mark) { count += mark.fact("proof") == "verified" ? 1 : 0; });
+    return count;
   }
   size_t plays() {
     size_t all = 0;
