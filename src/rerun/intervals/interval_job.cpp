@@ -21,13 +21,6 @@ constexpr uint64_t kWorldsInAPlay = 4;
 // Each has about ten descriptors and four threads.
 constexpr uint64_t kMostOwnPlays = 64;
 
-unsigned plays_that_fit(const Recording& recording, const Intervals& intervals) {
-  const uint64_t bytes =
-      kWorldsInAPlay * recording.session().world_bytes() + 2 * intervals.builds.library.size();
-  return std::clamp<uint64_t>(std::min(usable_memory() / 2 / bytes, kMostOwnPlays), 1,
-                              std::min(intervals.cores, usable_processors()));
-}
-
 class IntervalJob {
  public:
   IntervalJob(Recording& recording, const Intervals& intervals)
@@ -64,9 +57,10 @@ class IntervalJob {
                             intervals_.builds, watcher, at_hand(stop))
           .SerializeAsString();
     };
-    const schedule::Dealt dealt =
-        schedule::deal_with_own_cores(real, {plays_that_fit(recording_, intervals_), play_here},
-                                      std::move(found), query, std::move(job));
+    const unsigned cores =
+        plays_that_fit(recording_.session(), intervals_.builds.library.size(), 1, intervals_.cores);
+    const schedule::Dealt dealt = schedule::deal_with_own_cores(
+        real, {cores, play_here}, std::move(found), query, std::move(job));
     if (workers != nullptr && workers->on_dealt) workers->on_dealt(dealt, bounds_);
     return join(dealt, workers);
   }
@@ -174,6 +168,13 @@ class IntervalJob {
 };
 
 }  // namespace
+
+unsigned plays_that_fit(const format::SessionInfo& session, uint64_t library_bytes, unsigned builds,
+                        unsigned cores) {
+  const uint64_t bytes = builds * (kWorldsInAPlay * session.world_bytes() + 2 * library_bytes);
+  return std::clamp<uint64_t>(std::min(usable_memory() / 2 / bytes, kMostOwnPlays / builds), 1,
+                              std::min(cores, usable_processors()));
+}
 
 bool is_long(const format::SessionInfo& session, StepRange steps) {
   return steps.last - steps.first >= kSecondsOfLongSteps * session.steps_per_second();

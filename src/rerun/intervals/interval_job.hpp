@@ -51,6 +51,10 @@ struct Agreement {
   std::optional<BareWorld> world;
 };
 
+// At once on this machine, up to `cores`, if each has so many builds.
+unsigned plays_that_fit(const format::SessionInfo& session, uint64_t library_bytes, unsigned builds,
+                        unsigned cores);
+
 // Whether they reach far beyond any usual window.
 bool is_long(const format::SessionInfo& session, StepRange steps);
 

@@ -36,11 +36,6 @@ bool has_stray_reading(const Answer& answer) {
                             &Reading::path) > 0;
 }
 
-bool leaves_something_outside(const Answer& answer) {
-  return answer.has_other_outside_globals() || answer.has_left_other_files() ||
-         !answer.other_settings().empty();
-}
-
 class Walker {
  public:
   Walker(Recording& recording, const IntervalPlay& play, const IntervalBuilds& builds,
@@ -181,7 +176,7 @@ class Walker {
     const StepRecord& live = patched_->record();
     const Answer& answer = patched_->answer();
     seen_.hash = StateHash{answer.hash()};
-    if (leaves_something_outside(answer) || has_stray_reading(answer)) return false;
+    if (leaves_more_than_its_world(answer)) return false;
     if (play_.start() == IntervalPlay::OWN_ROOM) {
       if (!play_.has_own_layout() && !live.hash) return false;
       if (recording_.session().parent_session().empty() &&
@@ -222,7 +217,7 @@ class Walker {
   bool is_as_logged(const StepRecord& live, const Answer& answer) const {
     return live.messages == MessageDigest{answer.digest()} &&
            (play_.has_own_layout() || !live.hash || live.hash == StateHash{answer.hash()}) &&
-           !leaves_something_outside(answer) && !has_stray_reading(answer);
+           !leaves_more_than_its_world(answer);
   }
 
   bool is_alike(const StepRecord& live, const Answer& answer) {
@@ -313,6 +308,11 @@ class Walker {
 };
 
 }  // namespace
+
+bool leaves_more_than_its_world(const Answer& step) {
+  return step.has_other_outside_globals() || step.has_left_other_files() ||
+         !step.other_settings().empty() || has_stray_reading(step);
+}
 
 std::optional<BareWorld> restore_checkpoint(Recording& recording, Step step) {
   if (!has_checkpoint(recording, step)) recording.pieces_around({step, step});

@@ -23,6 +23,10 @@ struct BareWorld {
 // Nothing unless that very step has a checkpoint in reach. Throws as open_steps() does.
 std::optional<BareWorld> restore_checkpoint(Recording& recording, Step step);
 
+// Whether a patch's step has left what a new process would lack, or rests on a result of the
+// processor's that the live room did not have.
+bool leaves_more_than_its_world(const Answer& step);
+
 // What a play can have and give only within its caller's process.
 struct AtHand {
   std::optional<BareWorld> recorded;  // For a start from the RECORDED_WORLD.

@@ -157,7 +157,7 @@ std::vector<Obstacle> obstacles_behind(const Report& report, const graft::Graft&
       report.patched && (verdict == Verdict::kIdentical || verdict == Verdict::kEquivalent);
   if (is_a_pass && occasion.before_confirming && patch.induction) {
     occasion.before_confirming();
-    if (patch.induction->makes_the_same_start()) return {};
+    if (patch.induction->makes_the_same_start() || patch.induction->pass_by_values()) return {};
   }
   return try_late_set_up(occasion, patch, is_a_pass);
 }

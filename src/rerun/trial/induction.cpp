@@ -2,12 +2,14 @@
 
 #include "base/container.hpp"
 #include "game/server/config.hpp"
+#include "rerun/trial/paired_intervals.hpp"
 
 namespace tickrec::rerun {
 namespace {
 
 Trial without_question(const Trial& trial) {
   return {.steps = trial.steps,
+          .ignored_paths = trial.ignored_paths,
           .jobs = trial.jobs,
           .player = trial.player.silent(),
           .progress = trial.progress,
@@ -71,6 +73,18 @@ const Agreement& Induction::past() {
   opens_room_ = kept.first == Step(0) && (session.parent_session().empty() || session.rebased());
   if (opens_room_) intervals->start = IntervalPlay::OWN_ROOM;
   return past_.emplace(play_side_by_side(recording_, *intervals));
+}
+
+const std::optional<Report>& Induction::pass_by_values() {
+  if (pass_by_values_) return *pass_by_values_;
+  if (!opens_room()) return pass_by_values_.emplace();
+  PairedIntervals rest{trial_, !past().last, recorded_, graft_, outside_->player()};
+  rest.trial.steps.first = past().last.value_or(Step(0));
+  rest.trial.patched = patch_->file().shared_bytes();
+  std::optional<Report> report = play_paired_intervals(recording_, rest);
+  if (report && past().last) add_agreement(past(), {Step(0), *past().last}, *report);
+  if (report) report->steps.first = Step(0);
+  return pass_by_values_.emplace(std::move(report));
 }
 
 Snapshot Induction::recorded_world_of(const Agreement& agreement, Step last) const {

@@ -26,6 +26,10 @@ class Induction {
   bool makes_the_same_start() { return past().last == start_.step && opens_room_; }
   bool opens_room() { return past(), opens_room_; }
 
+  // Failing that, a pass of the patch's own room from step 0 to the trial's last step, by pairs of
+  // builds (paired_intervals.hpp). Call it only if the trial's own steps have no difference.
+  const std::optional<Report>& pass_by_values();
+
   // The recorded build, at or just before the last step of an agreement. Its log reaches `last`.
   Snapshot recorded_world_of(const Agreement& agreement, Step last) const;
 
@@ -41,6 +45,7 @@ class Induction {
   std::optional<OutsideState> outside_;
   std::optional<Agreement> past_;
   bool opens_room_ = false;
+  std::optional<std::optional<Report>> pass_by_values_;
 };
 
 // For steps in which `agreement` has shown a patch to be as the live room was.

@@ -29,6 +29,9 @@ struct PatchedStart {
   std::optional<Step> alike_until;
   // A graft that opens a room of its own. The same hash then means the same world.
   bool has_recorded_addresses = false;
+  // What the patch has decoded before the start is not known. That does not matter for as long as
+  // it puts and asks for inputs in the original's order, so any other order is a doubt.
+  bool lacks_earlier_inputs = false;
   bool changes_only_scripts = false;
   // If the patch plays its way here. They may be known only once `obstacles_behind` has been asked.
   std::shared_ptr<RecordedFiles> earlier_files;

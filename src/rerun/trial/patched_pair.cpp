@@ -341,6 +341,9 @@ class PatchedPair {
     if (!report_.first_difference && step > start_.patched.step &&
         original_.replay->answer().decoded_inputs() != patched_.replay->answer().decoded_inputs())
       doubt_other_inputs(step);
+    if (!report_.first_difference && start_.lacks_earlier_inputs && step > start_.patched.step &&
+        original_.replay->answer().input_calls() != patched_.replay->answer().input_calls())
+      doubt_other_inputs(step);
     // Only in a step that the original has finished: one that crashed had yet to take the rest.
     if (!report_.first_difference && patched_.replay->answer().has_missed_own_input() &&
         !original_.replay->answer().has_missed_own_input())
