@@ -41,6 +41,7 @@ os::Task<> Crew::look_for_workers(os::Duration patience) {
     auto probed = co_await scheduler_.probe(std::move(listed), options_.urgency, Bytes());
     std::erase_if(probed, std::not_fn(options_.is_able));
     workers_ = std::move(probed);
+    jobs_at_last_look_ = jobs_;
     last_look_ = host_.loop.now();
     if (!workers_.empty() || last_look_ >= deadline) co_return;
     co_await os::sleep(host_.loop, kLookAgainAfter);
@@ -49,7 +50,8 @@ os::Task<> Crew::look_for_workers(os::Duration patience) {
 
 size_t Crew::slots() const {
   size_t slots = 0;
-  for (const WorkerLoad& worker : workers_) slots += std::max(worker.slots(), 1U);
+  for (const WorkerLoad& worker : workers_)
+    slots += options_.fills_lines ? std::max(worker.slots(), 1U) : whole_cores(cores_of(worker));
   return std::min(slots, options_.most_at_once);
 }
 
@@ -120,6 +122,21 @@ os::Task<std::map<size_t, Error>> Crew::run(Errands errands) {
   co_return unanswered;
 }
 
+WorkerLoad Crew::least_loaded() {
+  const auto jobs_of = [this](const WorkerLoad& worker) {
+    const unsigned own = std::min(jobs_at_last_look_[worker.address()], worker.jobs_ahead());
+    return worker.jobs_ahead() - own + jobs_[worker.address()];
+  };
+  // Or else all callers would take the same one of many that are alike.
+  std::ranges::shuffle(workers_, host_.random);
+  return std::ranges::min(workers_, {}, [&](const WorkerLoad& worker) {
+    const unsigned jobs = jobs_of(worker);
+    return std::tuple(jobs >= whole_cores(cores_of(worker)),
+                      options_.avoided_machines.contains(worker.machine()),
+                      (jobs + 1) / cores_of(worker));
+  });
+}
+
 os::Task<bool> Crew::deal(Errand& errand) {
   protocol::Query& query = errand.query;
   query.set_urgency(options_.urgency);
@@ -127,10 +144,16 @@ os::Task<bool> Crew::deal(Errand& errand) {
   const auto some_workers = [this] {
     return most_promising(workers_, kWorkersToChooseFrom, host_.random);
   };
-  const WorkerChoice choice{.workers = some_workers,
-                            .timeout = kTimeout,
-                            .waits = false,
-                            .avoided_machines = options_.avoided_machines};
+  WorkerChoice choice{.workers = some_workers,
+                      .timeout = kTimeout,
+                      .waits = false,
+                      .avoided_machines = options_.avoided_machines};
+  // Jobs that are dealt together would each probe a few workers, and many would choose the same.
+  std::shared_ptr<unsigned> counted;
+  if (!workers_.empty()) {
+    unsigned& jobs = ++jobs_[choice.probed.emplace_back(least_loaded()).address()];
+    counted.reset(&jobs, [](unsigned* own) { --*own; });
+  }
   Job job = in_one_piece(query);
   job.is_wanted = errand.is_wanted;
   auto dealing = scheduler_.deal(query, std::move(job), choice);

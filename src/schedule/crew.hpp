@@ -16,8 +16,8 @@ class Crew {
     size_t most_at_once = SIZE_MAX;
     std::function<bool(const WorkerLoad&)> is_able;
     std::set<std::string> avoided_machines;  // As WorkerChoice has them.
-    // One more job waits at each worker, so that no slot is idle for a round trip. That suits jobs
-    // of one length: a short one could wait behind a long one.
+    // A worker gets a job for each slot, and one more that waits, so that no core is idle for a
+    // round trip. Otherwise it gets one for each core, since the longest of such jobs decides.
     bool fills_lines = true;
   };
   struct Errand {
@@ -63,6 +63,8 @@ class Crew {
 
   os::Task<> look_for_workers(os::Duration patience);
   os::Task<bool> deal(Errand& errand);
+  // One of `workers_`, by its last probe and the crew's own jobs since.
+  WorkerLoad least_loaded();
 
   os::Host& host_;
   const protocol::Settings& settings_;
@@ -70,6 +72,7 @@ class Crew {
   Scheduler scheduler_;
   std::vector<WorkerLoad> workers_;  // Those that answered at the last look.
   os::Time last_look_;
+  std::map<os::Address, unsigned> jobs_, jobs_at_last_look_;  // The crew's own, by first choice.
   uint64_t retries_ = 0;
 };
 
