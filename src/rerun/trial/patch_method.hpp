@@ -32,6 +32,7 @@ struct PatchedStart {
   // What the patch has decoded before the start is not known. That does not matter for as long as
   // it puts and asks for inputs in the original's order, so any other order is a doubt.
   bool lacks_earlier_inputs = false;
+  bool is_about_to_depart = false;  // So the original need not wait to see whether the log will do.
   bool changes_only_scripts = false;
   // If the patch plays its way here. They may be known only once `obstacles_behind` has been asked.
   std::shared_ptr<RecordedFiles> earlier_files;

@@ -64,7 +64,8 @@ class PatchedPair {
   Report run(const PlayerOptions& patch_player) {
     const Step first = start_.patched.step;
     patch_player_ = &patch_player;
-    if (!log_stands_in() && !has_original_started_) start_original(first);
+    if ((!log_stands_in() || start_.is_about_to_depart) && !has_original_started_)
+      start_original(first);
     if (log_stands_in() && start_.patched.world)
       report_.not_compared = ignored_parts(trial_, start_);
     start_patched(patch_player);
