@@ -142,6 +142,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 
 - [A pass is derived from the steps that were covered](deriving-a-pass.md)
 - [Confirming a patch by induction](confirming-by-induction.md)
+- [A proof's plays come from one queue](spreading-a-proof.md)
 - [A patch's files are served beside the recording](changed-files.md)
 - [A quick loop on a large build](large-builds.md)
 - [Learning what a field means, for a rebase](learning-fields.md)

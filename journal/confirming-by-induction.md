@@ -44,24 +44,35 @@ Only the latest attempt that it can be grafted onto is followed, since the windo
 **No watching of plays can split a game that enters an `OutsideWorld` scope.** Take a patch whose scope counts its calls, and changes the world at the 30,000th.
 In every interval, a new process does exactly what a harmless patch's would. So any condition must either read the code or carry the outside state along.
 
-| Way | Sound? | Why it is not built |
+| Way | Sound? | Outcome |
 |---|---|---|
 | The patch changes no function that opens a scope, is called in one, or calls one | No | An unchanged function may hand a scope's result to a changed one, which the original's version ignored. And a logger that is inlined into the changed function fails it |
 | That, and the runtime checks that each scope leaves the world, the stack and the registers as it found them | If unchanged scopes leak no more late in a session than early | It rests on an assumption that 0.3.0 did not need, and still fails for an inlined logger |
-| The induction ends at the first step that enters a scope, and not at the first build that has one | Yes | A game that logs does so in its first seconds |
+| The induction ends at the first step that enters a scope, and not at the first build that has one | Yes | **Built.** It serves a game whose scopes are on its paths for errors. One that logs in a scope does so in its first seconds |
+| A scope may only print: it changes no outside global, and calls nothing that libc remembers | Yes | Such code needs no scope. Brawl logs to a file without one, and is split |
 | One process keeps the outside state, and plays only the steps that enter a scope, each from a world that an interval hands it | If no other step reads an outside global | It needs those worlds streamed in order, and gains nothing for a profiler that runs in every step. It is the next thing to try |
 
-So such a game still plays in one process, but without the original until it departs from the log.
+So a game that enters a scope still plays in one process from there, but without the original until it departs from the log.
 
 A server can be split. Its queue of decoded inputs lies outside the world, so the original plays beside each interval, and both must put the same inputs and ask for them in the same order.
 Their queues are then equal, whatever they held. But a server's stacks are in its world, and a changed function that has run mostly leaves other dead words there.
-From that step on only values can be compared, which no induction may go by. This was tried on small servers alone.
+From that step on only values can be compared, and equal values do not show that the next checkpoint is the patch's own world.
+
+| Way | Sound? | Outcome |
+|---|---|---|
+| Leave the stacks out of the hash | No | Many servers keep their state in the locals of `main` |
+| Take dead words for equal, and start from the checkpoint | If the analysis of liveness is right for all time | It would turn a comparer's guess into a world |
+| Play all intervals, and then again from the worlds that they ended with | Yes | Twice the work |
+| **Overlap: each pair plays 30 steps past the next checkpoint, and must have the hash that the next has made from it** | Yes, since the patch's own worlds join exactly | Built, for any game. Dead words are written again in each frame, so the two plays run together |
+
+If the bytes last, the first joins fail, and one interval's time is lost. That is so of a thread that has been parked since it ran changed code, and of padding that is copied from a stack to the heap.
+It uses the caller's cores alone, since comparing values needs the debug information that workers are not sent.
+
+A model tester gave a threaded server 17 patches that plant something early, use it later and wipe it before the window. None was confirmed, and each had the verdict of one core. No real game's server was tried.
 
 ## Proofs
 
-- The rooms of other seeds begin with the first plays, on workers or with eight cores.
-- A share brings the patch's world as a stone, if the patch has its own or took over long before the bug. Such a proof was played by the command alone, or each share played the session again.
-- A failed fix's play from step 0 is split as far as the induction reaches, by playing those intervals a second time for the check.
+[Their plays](spreading-a-proof.md) are spread whole. A failed fix's play from step 0 is split as far as the induction reaches, by playing those intervals a second time for the check.
 
 ## Measured
 
@@ -94,6 +105,7 @@ The generated games now have a checkpoint every 30 steps. Of 132 patches to them
 
 Each condition was switched off in turn, and `tests/e2e/patch/test_induction.py` or the test of a server's decoder then failed.
 Three of the first tests passed without their guards, and were rewritten.
+That was repeated once pairs and the count of scopes were in, with 17 switches. The test of a pair's order of inputs passed without its guard, and was rewritten. Allowed imports had had no test.
 
 ## Wrong guesses
 
