@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <ctime>
 #include <fstream>
 
 namespace tickrec {
@@ -23,6 +24,11 @@ bool set_session_niceness(int niceness) {
 
 bool raise_session(int by) {
   return set_session_niceness(std::max(0, getpriority(PRIO_PROCESS, 0) - by));
+}
+
+std::chrono::nanoseconds own_cpu_time() {
+  static_assert(CLOCKS_PER_SEC == std::micro::den);
+  return std::chrono::microseconds(std::clock());
 }
 
 void set_scheduling(int policy, int niceness, std::chrono::nanoseconds turn) {

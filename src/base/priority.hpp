@@ -25,6 +25,9 @@ bool set_session_niceness(int niceness);
 // The same, to `by` less than this process's own niceness.
 bool raise_session(int by);
 
+// Of the whole process, for those that keep a higher priority for only so much.
+std::chrono::nanoseconds own_cpu_time();
+
 // Sets this thread's policy and niceness, which those that it starts inherit. From Linux 6.12 on,
 // one with shorter turns gets no more of a full core, but waits less for it. 0 is the usual turn.
 void set_scheduling(int policy, int niceness, std::chrono::nanoseconds turn);

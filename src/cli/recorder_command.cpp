@@ -1,5 +1,3 @@
-#include <ctime>
-
 #include "base/computer.hpp"
 #include "base/log.hpp"
 #include "base/log_output.hpp"
@@ -51,11 +49,6 @@ std::string kernel_name(const protocol::Settings& settings) {
 
 bool set_priority(bool is_raised) { return raise_session(is_raised ? kNicenessBesideSteps : 0); }
 
-os::Duration cpu_time() {
-  static_assert(CLOCKS_PER_SEC == std::micro::den);
-  return std::chrono::microseconds(std::clock());
-}
-
 struct RunRecorder {
   void declare(Arguments& /*arguments*/) {}
 
@@ -67,7 +60,7 @@ struct RunRecorder {
     const protocol::Settings& settings = context.settings();
     protocol::Gatekeeper gatekeeper(context.host().loop, settings.credentials.authority);
     const std::string kernel = kernel_name(settings);
-    recorder::Priority priority(context.host().loop, set_priority, cpu_time);
+    recorder::Priority priority(context.host().loop, set_priority, own_cpu_time);
     http::CurlClient client(context.real());
     recorder::Recorder recorder(
         context.host(),

@@ -319,7 +319,7 @@ os::Task<Ending> serve(os::RealHost& real, shared_memory::SharedFeed& room, upli
   co_await os::yield(real.loop());
   co_await uplink.opened();
   // The next poll would be too late for the room's first step (journal/giving-way.md).
-  uplink::SessionPriority priority;
+  uplink::SessionPriority priority(real.loop());
   priority.set(/*is_awaited=*/false);
   room.hello();
 

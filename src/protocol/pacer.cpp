@@ -59,6 +59,11 @@ void Pacer::hurry() {
   end_rest();
 }
 
+void Pacer::stand_aside_for(os::Duration time) {
+  const os::Time until = loop_.now() + time;
+  if (std::exchange(stands_aside_until_, until) > until) changed_.notify();
+}
+
 void Pacer::end_rest() {
   if (std::exchange(rests_until_, os::Time::min()) > loop_.now()) changed_.notify();
 }

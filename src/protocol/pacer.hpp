@@ -66,7 +66,7 @@ class Pacer {
   void spread(uint64_t least_bytes_per_s) { least_bytes_per_s_ = least_bytes_per_s; }
   void hurry();
   // Starts no turn for this long, unless it is awaited. end_rest() does not cut that short.
-  void stand_aside_for(os::Duration time) { stands_aside_until_ = loop_.now() + time; }
+  void stand_aside_for(os::Duration time);
   // For this turn only, since nobody else is uploading.
   void end_rest();
   bool spreading() const { return least_bytes_per_s_ > 0; }

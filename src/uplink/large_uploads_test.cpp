@@ -102,6 +102,46 @@ TEST_F(LargeUploads, PressesThatShareAShortcutSendOnlyThePointsThatTheyAdd) {
   EXPECT_LT(sent_bytes, 2 * checkpoint_bytes());
 }
 
+TEST_F(LargeUploads, ARoomWhosePointsWereTooSlowSendsNoneForAWhile) {
+  start(9);
+  play(50s);
+  const auto has_points = [&](const MarkId& mark) {
+    return std::ranges::any_of(holds(Hold::WINDOW), [&](const Held& held) {
+      return MarkId(held.hold.mark().id()) == mark && !held.hold.split_steps().empty();
+    });
+  };
+  const auto press_and_play = [&](os::Duration time) {
+    const MarkId mark = press();
+    answer_to(mark, 5s);
+    play(time);
+    return has_points(mark);
+  };
+  const os::Duration usual_delay = std::exchange(universe.wires.usual_delay, 400ms);
+  EXPECT_TRUE(press_and_play(14s));
+  universe.wires.usual_delay = usual_delay;
+  EXPECT_FALSE(press_and_play(70s));
+  EXPECT_TRUE(press_and_play(20s));
+  EXPECT_TRUE(press_and_play(1s));
+}
+
+TEST_F(LargeUploads, OnAFullCoreAnEarlierShortcutWaitsWhileAPressHasNoAnswer) {
+  start(3);
+  room.step_cpu_us = 0;  // So that it has no points.
+  for (const os::Address& recorder : options.recorders)
+    universe.wires.costs[machine_of(recorder)].byte = 100ns;
+  for (const bool is_core_full : {true, false}) {
+    play(50s);
+    answer_to(press());
+    recorders.at("r0:1").pause();
+    press();
+    if (is_core_full) uplink_process().host().loop.note_lag(2s);
+    sent_bytes = 0;
+    universe.run_for(600ms);
+    EXPECT_EQ(sent_bytes > checkpoint_bytes() / 2, !is_core_full) << sent_bytes;
+    recorders.at("r0:1").resume();
+  }
+}
+
 TEST_F(LargeUploads, InASmallClusterTheHoldersHaveTheStripes) {
   start(3);
   const std::vector<os::Address> holders = press_and_finish();

@@ -7,6 +7,7 @@
 namespace tickrec::uplink {
 
 // Holds the machine's PressLock whenever somebody is waiting for one of this room's marks.
+// On a full core, it also pauses the room's own checkpoints while a press has no answer.
 os::Task<> claim_the_way(MarkContext& context, const Marker& marker);
 
 // Until this room's first base is through, pauses it while another process holds that lock.

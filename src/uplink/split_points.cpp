@@ -26,6 +26,10 @@ constexpr os::Duration kTimeout = 10s;
 // For the next press, when several testers report one moment.
 constexpr os::Duration kKeptFor = 6s;
 constexpr os::Duration kRestAfterRefusal = 10s;
+// Rule 43. Points that take this long come after their re-run has ended, and show that the room's
+// core, its link or its recorders are full.
+constexpr os::Duration kTooSlow = 5s;
+constexpr int kRestPerTime = 3;
 
 }  // namespace
 
@@ -52,12 +56,18 @@ uint64_t SplitPoints::bytes_of(Step start, const std::vector<Step>& points) cons
 }
 
 std::vector<Step> SplitPoints::choose(StepRange steps) {
+  if (session_.now() < rests_until_ ||
+      (!under_way_.empty() && session_.now() >= *under_way_.begin() + kTooSlow)) {
+    log::info("no split points, since the last were too slow", "step", steps.last);
+    return {};
+  }
   // Marks that share a start share its points, unless the window has outgrown their plan.
   if (steps.first == planned_.steps.first && !planned_.points.empty() &&
       steps.count() <= planned_.steps.count() * 4 / 3 &&
       session_.now() < planned_at_ + 2 * kKeptFor)
-    return under_way_ < kMostUnderWayIfShared ? extend_plan(steps.last) : std::vector<Step>();
-  if (under_way_ >= kMostUnderWay || bytes_.ready_at() > session_.now()) {
+    return under_way_.size() < kMostUnderWayIfShared ? extend_plan(steps.last)
+                                                     : std::vector<Step>();
+  if (under_way_.size() >= kMostUnderWay || bytes_.ready_at() > session_.now()) {
     log::info("no split points, since the room has sent many", "step", steps.last);
     return {};
   }
@@ -150,8 +160,8 @@ std::optional<protocol::HoldOrder> SplitPoints::order_for(
 }
 
 os::Task<> SplitPoints::hold(SpooledMark mark, format::Piece start, std::vector<Step> steps) {
-  ++under_way_;
   const os::Time began = session_.now();
+  const auto counted = under_way_.insert(began);
   const std::vector<os::Address> holders = holders_for(mark, start);
   const uint64_t bytes = bytes_of(Step(start.steps().first()), steps);
   Stripes stripes(object_sender_, holders, session_.info.machine());
@@ -184,7 +194,9 @@ os::Task<> SplitPoints::hold(SpooledMark mark, format::Piece start, std::vector<
           (session_.now() - packed) / 1ms);
   };
   bytes > kMostBytesUnstriped ? tell(log::info) : tell(log::debug);
-  --under_way_;
+  under_way_.erase(counted);
+  if (const os::Duration took = session_.now() - began; took >= kTooSlow)
+    rests_until_ = std::max(rests_until_, session_.now() + kRestPerTime * took);
   if (!chain) co_return;
   latest_ = std::move(chain);
   forgetting_ = session_.loop().after(kKeptFor, [this] { latest_.reset(); });

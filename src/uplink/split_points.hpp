@@ -2,6 +2,8 @@
 // (rule 33). They only save time, so they have one copy, and none is ever made a second time.
 #pragma once
 
+#include <set>
+
 #include <memory>
 
 #include "os/allowance.hpp"
@@ -18,7 +20,7 @@ class SplitPoints {
               protocol::ObjectSender& object_sender);
 
   // Where to cut `steps`, which start at a checkpoint, into parts that end about together.
-  // There are no points if the room has sent many lately.
+  // There are no points if the room has sent many lately, or has been too slow to.
   std::vector<Step> choose(StepRange steps);
   // Packs those of `steps`, each against the one before and the first against `start`, and has one
   // of the mark's holders hold them, or its neighbours if they are large. It gives up at any
@@ -46,7 +48,8 @@ class SplitPoints {
   CheckpointPicker& checkpoints_;
   protocol::ObjectSender& object_sender_;
   os::Allowance bytes_;
-  unsigned under_way_ = 0;
+  std::multiset<os::Time> under_way_;  // When each began.
+  os::Time rests_until_ = os::Time::min();
   os::Time may_stripe_from_ = os::Time::min();
   Plan planned_;
   os::Time planned_at_;

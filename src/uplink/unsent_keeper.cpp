@@ -17,6 +17,19 @@ constexpr os::Duration kGraceWithoutMarks = 2s;
 // in an outage leaves the disk to others.
 constexpr int kRestPerCopyTime = 4;
 constexpr os::Duration kRetryInterval = 10s;
+// When a new build starts in every room, recorders take seconds over an ended room's last words. A
+// copy of each spool would make them slower still (rule 39).
+constexpr os::Duration kGraceWithoutBacklog = 8s;
+constexpr uint64_t kLastSeconds = 3;
+
+// Whether the recorders keep up, and have all but what a live room may have left unsent.
+bool is_only_slow(MarkContext& context) {
+  const Entry* last = context.history.latest(format::Piece::LOG);
+  if (last == nullptr || !context.streams.established() || !context.streams.flowing()) return false;
+  const Step earlier = last->steps().last - context.session.steps_in(kLastSeconds);
+  const Entry* run = context.history.latest(format::Piece::LOG, earlier);
+  return run != nullptr && context.streams.is_safe(*run);
+}
 
 }  // namespace
 
@@ -103,7 +116,10 @@ os::Task<> UnsentKeeper::run() {
   while (context_.checkpoints.restarting_log()) co_await context_.history.grew().wait();
   if (context_.streams.flowing() || !context_.streams.established()) {
     const os::Duration grace = has_unsaved_marks() ? kGraceWithMarks : kGraceWithoutMarks;
+    const os::Time latest = session_.now() + kGraceWithoutBacklog;
     co_await os::sleep(session_.loop(), grace);
+    while (!has_unsaved_marks() && is_only_slow(context_) && session_.now() < latest)
+      co_await os::sleep(session_.loop(), kGraceWithMarks);
   }
   const bool lacks_last_uploads = !session_.closing;
   co_await keep();

@@ -73,6 +73,29 @@ class Unsent : public testing::Test, public TestRig {
   sim::Process onlooker_{universe, "room", protocol::Role::kRoom};
 };
 
+TEST_F(Unsent, AnEndedRoomIsNotCopiedForRecordersThatAreOnlySlowOverItsLastSeconds) {
+  start_all(3);
+  play(10s);
+  universe.wires.usual_delay = 1200ms;
+  play(1s);
+  room.end(Phase::kExited, 0);
+  uplink->poll();
+  universe.run_for(2300ms);
+  EXPECT_THAT(files(), IsEmpty());
+  EXPECT_TRUE(uplink_process().run(uplink->finished()));
+  expect_whole_session();
+}
+
+TEST_F(Unsent, ButItIsOnceTheyProveSilent) {
+  start_all(3);
+  play(10s);
+  universe.wires.isolate("room");
+  play(1s);
+  room.end(Phase::kExited, 0);
+  universe.run_for(9s);
+  EXPECT_THAT(files(), testing::Not(IsEmpty()));
+}
+
 TEST_F(Unsent, ACrashOutlivesItsUplink) {
   end_in_an_outage(Phase::kCrashed);
   kill_uplink();

@@ -293,6 +293,10 @@ format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const E
     objects.push(writer.take_objects());
   };
   size_t next = 0;
+  const auto add_chunk_unless_paused = [&] {
+    if (capture::Clock::now() >= base_paused_until_.load()) return add_chunk(next++);
+    std::this_thread::sleep_for(kPausedLookInterval);
+  };
   const auto finish = [&] {
     while (next < hashes.size()) add_chunk(next++);
     if (kind == format::Piece::BASE) {
@@ -308,12 +312,11 @@ format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const E
     if (is_closing_) fail(Cause::kUnavailable, "nobody wants this base any more");
     if (base_put_off_) {
       base_put_off_.wait(true);
-    } else if (capture::Clock::now() < base_paused_until_.load()) {
-      std::this_thread::sleep_for(kPausedLookInterval);
     } else {
-      add_chunk(next++);
+      add_chunk_unless_paused();
     }
   }
+  while (kind == format::Piece::SHORTCUT && next < hashes.size()) add_chunk_unless_paused();
   return finish();
 }
 

@@ -107,7 +107,7 @@ class RoomFeed {
                                         ObjectStore store) = 0;
   // A press waits for the base that is being packed, so the rest of that is no background work.
   virtual void hurry_base() = 0;
-  // A press elsewhere needs the processor, so a base that is not hurried rests for this long.
+  // A press needs the processor, so shortcuts and a base that is not hurried rest for this long.
   virtual void pause_base(std::chrono::nanoseconds /*time*/) {}
   // The first base may never be needed, so it rests until this is undone or it is hurried. A room
   // that cannot step without it does not wait.
