@@ -37,6 +37,13 @@ So the status decides: an outage rests the whole hook and keeps the order, and a
 
 At 1,000 machines an event waits for the report that lets a gateway enrol its mark. In the flood it waits for the receiver, which can take at most 160 a second with eight at once.
 
+## What a record of faults showed
+
+A receiver's record of 343 presses and 186 changes, through twelve rounds of killed and paused gateways and keepers, lacked no event. It showed two other faults:
+
+- A worker's proof reached the ledger before its mark's enrolment, so `mark.verified` came first. The judge now holds back a mark's events until it is enrolled.
+- A hook hung for over two minutes with no warning, since each gateway died before its 15 s were up. The warning now goes by the time since the last delivery.
+
 ## Secrets
 
 Any engineer can read the ledger's rows from a recorder. Encrypting hooks would need a key that all gateways share and that outlasts `server.toml`, and there is none. So recorders blank those rows for all but servers.

@@ -68,7 +68,7 @@ std::optional<std::vector<std::string>> groups_in(const Json& claims, const std:
 // People may choose their own user names, and a name lets its bearer write sessions. The @ keeps
 // them apart from rooms' names. They may have chosen an unverified address too.
 std::string name_in(const Json& claims, const Config& config) {
-  const std::string email = text_in(claims, "email");
+  std::string email = text_in(claims, "email");
   const Json verified = claims.value("email_verified", Json(config.trusts_email));
   if (email.find('@') != std::string::npos && (verified == true || verified == "true"))
     return email;
@@ -187,7 +187,9 @@ os::Task<Json> Provider::refresh(std::string refresh_token) {
 
 os::Task<> Provider::revoke(std::string refresh_token) {
   const Described provider = co_await describe();
-  if (!provider->metadata.contains("revocation_endpoint")) co_return;
+  if (!provider->metadata.contains("revocation_endpoint"))
+    fail(Cause::kRefused,
+         "the provider has no way to be told, so a copy of this sign-in would still work");
   const http::Fields form{{"token", refresh_token}, {"token_type_hint", "refresh_token"}};
   const http::Call call = as_client(*provider, "revocation_endpoint", form);
   const http::Reply reply = co_await web_.send(call);

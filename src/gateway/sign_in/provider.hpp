@@ -32,7 +32,7 @@ class Provider {
   os::Task<Json> redeem(protocol::SigningIn attempt, std::string code, std::string issuer);
   // The provider may take a refresh token only once.
   os::Task<Json> refresh(std::string refresh_token);
-  // If the provider has a way to (RFC 7009).
+  // Throws kRefused if the provider has no way to (RFC 7009).
   os::Task<> revoke(std::string refresh_token);
   // From what redeem() and refresh() give.
   os::Task<Person> identify(Json tokens, Expected expected);

@@ -123,6 +123,12 @@ def test_a_test_says_what_the_receiver_answered(shared_cluster, receiver):
         assert "no hook" in cluster.tickrec("hook", action, hook, code=COULD_NOT_RUN).stderr
 
 
+def test_a_receiver_needs_a_trusted_certificate(shared_cluster):
+    hook = shared_cluster.json("hook", "add", f"https://{shared_cluster.gateways[0].http}/")["id"]
+    assert "certificate" in shared_cluster.json("hook", "test", hook, code=CHECK_FAILED)["failure"]
+    shared_cluster.tickrec("hook", "remove", hook)
+
+
 def test_only_operators_have_hooks_and_nobody_is_shown_a_secret(shared_cluster, receiver):
     cluster, operator = shared_cluster, Client(shared_cluster, "operator")
     wanted = {"url": f"{receiver.url}/private-path", "name": "tickets", "events": ["mark.failed"]}
