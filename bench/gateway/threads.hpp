@@ -1,6 +1,7 @@
 #pragma once
 
 #include <pthread.h>
+#include <unistd.h>
 
 #include <future>
 #include <mutex>
@@ -57,12 +58,26 @@ class Thread {
   Service* service_;
 };
 
+// In TMPDIR, which should be on a disk.
+struct TemporaryFolder {
+  TemporaryFolder() = default;
+  TemporaryFolder(const TemporaryFolder&) = delete;
+  ~TemporaryFolder() {
+    std::error_code ignored;
+    std::filesystem::remove_all(path, ignored);
+  }
+
+  const os::Path path =
+      std::filesystem::temp_directory_path() / fmt::format("gateway-bench-{}", ::getpid());
+};
+
 struct OpenGateway {
   OpenGateway(os::Host& host, const os::Address& listen)
       : gatekeeper(host.loop, as_a_server),
-        gateway(host, {.listen = listen}, gatekeeper),
+        gateway(host, {.listen = listen, .data = folder.path}, gatekeeper),
         address(gateway.address()) {}
 
+  const TemporaryFolder folder;
   protocol::Gatekeeper gatekeeper;
   Gateway gateway;
   const os::Address address;

@@ -12,8 +12,8 @@ using protocol::Subject;
 
 // So that one lost repeat costs nothing.
 constexpr os::Duration kLife = 5 * Registry::kRepeatPeriod / 2;
-// About 200 MB. Past it, look-ups of new ids fall back on surveys.
-constexpr size_t kMostIds = 1'000'000;
+// About 50 MB. Past it, old ids are left to the gateways' index.
+constexpr size_t kMostIds = 250'000;
 
 }  // namespace
 
@@ -37,7 +37,12 @@ void Registry::hear(const News& news) {
   std::vector<Holder>& holders = holders_[id];
   std::erase_if(holders, [&](const Holder& holder) { return holder.address == news.holder(); });
   if (news.kind() == News::HAS) holders.push_back({news.holder(), loop_.now()});
-  if (holders.empty() || size() > kMostIds) holders_.erase(id);
+  if (holders.empty() || (size() > kMostIds && !news.urgent())) holders_.erase(id);
+  if (size() > kMostIds) {
+    // Ids are random, so the next is nearly always an old one.
+    const auto next = holders_.upper_bound(id);
+    holders_.erase(next != holders_.end() ? next : holders_.begin());
+  }
   if (news.urgent()) changed_.notify();
 }
 
