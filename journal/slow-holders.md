@@ -42,14 +42,14 @@ A replacement took 700 to 850 ms in the usual case, and up to 2 s.
 
 ## When the room's own core is full
 
-`limits.toml` then ran on 100 machines with those changes. The spike was saved in 0.2 s at the median and 4.5 s at p99, against 8.3 before, but one press had no answer in 10 s.
+`limits.toml` then ran on 100 machines with those changes. The spike was saved in 0.2 s at the median and 4.5 s at p99, but one press had no answer in 10 s.
 Most of the slowest now had three quick holders. Their own machines were full for minutes, with a heavy room that is pressed often.
 
 | Seen | Change |
 |---|---|
 | That press's uplink got under 1% of the core for 30 s, and stood still for up to 13 s. It raises its priority only once it has heard of a press | An uplink that lags by 150 ms has that priority for 4% of the core. One that does not lag stays as it was |
 | A raised uplink's loop got 3.6%. We take it that its own threads, which were packing earlier presses' checkpoints, had the rest | While its loop lags, those and their uploads pause for a press that has no answer |
-| On the fullest machine, 9 of 17 sets of large split points were given up after 10 s, on top of up to 10 s of packing | Once points have taken 5 s, the room sends none for three times as long |
+| On the fullest machine, 10 of 17 sets of large split points were given up after 10 s, on top of up to 10 s of packing | Once points have taken 5 s, the room sends none for three times as long |
 | At the new build, 211 of 400 ended rooms copied their spool to the disk and synced it, beside the new rooms | They wait for up to 8 s, in place of 2, while their recorders keep up and have all but the last 3 s |
 
 The third is what became of the idea that a full fleet should stop sending shortcuts. Counted, a shortcut is cheaper than the steps that it saves: 0.1 s against 1 in the reference room, and 1.1 against 1.8 in a heavy one.
