@@ -47,7 +47,7 @@ Most of the slowest now had three quick holders. Their own machines were full fo
 
 | Seen | Change |
 |---|---|
-| That press's uplink got under 1% of the core for 30 s, and stood still for up to 13 s. It raises its priority only once it has heard of a press | An uplink that lags by 150 ms has that priority for 4% of the core. One that does not lag stays as it was |
+| That press's uplink got under 1% of the core for 30 s, and stood still for up to 13 s. It raises its priority only once it has heard of a press | An uplink that lags by 150 ms has that priority for 4% of the core. One that does not lag stays as it was. So does a young one, since hundreds of short rooms would all be raised together |
 | A raised uplink's loop got 3.6%. We take it that its own threads, which were packing earlier presses' checkpoints, had the rest | While its loop lags, those and their uploads pause for a press that has no answer |
 | On the fullest machine, 10 of 17 sets of large split points were given up after 10 s, on top of up to 10 s of packing | Once points have taken 5 s, the room sends none for three times as long |
 | At the new build, 211 of 400 ended rooms copied their spool to the disk and synced it, beside the new rooms | They wait for up to 8 s, in place of 2, while their recorders keep up and have all but the last 3 s |

@@ -1,6 +1,7 @@
 #include "uplink/session_priority.hpp"
 
 #include "base/priority.hpp"
+#include "protocol/remaking/youth.hpp"
 
 namespace tickrec::uplink {
 namespace {
@@ -29,8 +30,9 @@ void SessionPriority::set(bool is_awaited) {
   const os::Time now = loop_.now();
   if (const std::optional<os::Duration> from = std::exchange(charged_from_, std::nullopt))
     cpu_seconds_.spend(now, std::chrono::duration<double>(system_.cpu_time() - *from).count());
-  // While its room was opening, it had all the priority that there is.
-  if (is_raised_ && loop_.lag() >= kLagOfStarving) starved_until_ = now + kStarvingMemory;
+  // Young rooms come in crowds, with first bases. Raised together, they would starve recorders.
+  if (now >= began_ + protocol::kYouth && loop_.lag() >= kLagOfStarving)
+    starved_until_ = now + kStarvingMemory;
   const bool is_starved = now < starved_until_ && cpu_seconds_.ready_at() <= now;
   const bool wanted = is_awaited || is_starved;
   if (is_raised_ != wanted && system_.set(wanted)) is_raised_ = wanted;

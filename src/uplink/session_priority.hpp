@@ -28,6 +28,7 @@ class SessionPriority {
  private:
   os::Loop& loop_;
   const System system_;
+  const os::Time began_ = loop_.now();
   std::optional<bool> is_raised_;
   os::Time starved_until_ = os::Time::min();
   os::Allowance cpu_seconds_;

@@ -40,7 +40,8 @@ class UplinksPriority : public testing::Test {
 };
 
 TEST_F(UplinksPriority, IsRaisedForAPressAndWhileItIsStarved) {
-  EXPECT_EQ(work(1, 20ms, 5s), 0);
+  EXPECT_EQ(work(1, 1s, 15s), 0) << "it is young";
+  EXPECT_EQ(work(1, 20ms, 15s), 0);
   priority.set(true);
   EXPECT_TRUE(is_raised);
   EXPECT_EQ(work(1, 20ms, 5s), 0);
@@ -51,6 +52,7 @@ TEST_F(UplinksPriority, IsRaisedForAPressAndWhileItIsStarved) {
 }
 
 TEST_F(UplinksPriority, GivesAStarvedOneOnlyAFewPercentOfTheCore) {
+  work(1, 0s, 20s);
   EXPECT_NEAR(work(20, 1s, 60s), 0.2, 0.05);
 }
 
