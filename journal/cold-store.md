@@ -9,7 +9,7 @@ The plan was a special recorder whose packs are in a bucket. Nothing but the las
 
 | Option | Judgement |
 |---|---|
-| One such recorder in front of each bucket | A replicated store and one hot copy are on two recorders. Destroy those two, and the mark waits for an operator to start another, with a key that they kept somewhere. Two such recorders are two writers, and MinIO ignores `If-Match` on deletes |
+| One such recorder in front of each bucket | A replicated store and one hot copy are on two recorders. Destroy those two, and the mark waits for an operator to start another, with a key that they kept somewhere. Two such recorders are two writers, and MinIO ignores `If-Match` on deletes. So it is unsafe, and rule 51 was changed |
 | The same, as an `os::Disk` under today's recorder | The least code, with the same fault. Each small sync would be an object, and the scrub would read the bucket four times a day |
 | A hot copy turns into a cold one in place | A hold's record never changes. To drop it and keep it again leaves two copies meanwhile |
 | **A note of the packs is one more hold of the mark** | Chosen. Repair puts its keys on three machines, purges end it, and the directory finds it, with no new code. Any of the three serves the mark |
@@ -31,6 +31,13 @@ Keys follow from the objects' ids, so there is no master key to lose, and two ma
 What we assume of S3 was checked against Amazon's pages. A write is seen by later reads and listings. A listing may be short and yet not the last, so an empty page deletes nothing.
 `If-None-Match: *` is used only for the store's id. Signatures are tested with Amazon's own examples. Only MinIO has been run, and no NFS.
 
+## Backups
+
+A backup in a bucket uses the same packs and claims. Its notes must outlast every recorder, so they are in the bucket too, under a secret of the operator's.
+Each run lays them out in a temporary folder, so one body of code decides what is copied, set aside and pruned in either kind.
+
+A backup in a folder keeps a file for each object. Users' scripts open its marks as exports with no secret, and it shares single objects, which packs do not.
+
 ## What went wrong
 
 - The simulation's seed 23 packed a press that two recorders had taken and repair had given a third copy. Its room then withdrew it, and the note lived on.
@@ -49,7 +56,6 @@ The three holders of a note each read a mark back, so a move downloads it four t
 
 ## Not done
 
-- Backups still use a folder of plain files, which every command opens as an export. They read cold marks as any reader does, but cannot be written to a bucket.
-  That needs a key of the operator's for the notes, and `ObjectFolder` behind an interface that knows which mark an object is for.
+- A backup that is cut short between a mark's packs and its file leaves those packs, unless a later run copies the mark. To sweep them needs a lock on the bucket.
 - The load driver has no store among its faults.
 - A re-run fetches from the holders of a note even while a hot copy answers, which costs downloads. Lookups could name the hot holder first.

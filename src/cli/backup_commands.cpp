@@ -6,6 +6,7 @@
 #include "cli/table.hpp"
 #include "cli/target.hpp"
 #include "rerun/backup/back_up.hpp"
+#include "rerun/backup/bucket_backup.hpp"
 #include "rerun/backup/restore.hpp"
 #include "rerun/backup/revocations.hpp"
 #include "rerun/backup/silent_recorders.hpp"
@@ -96,9 +97,11 @@ struct Backup {
   uint64_t at_once = kUsualJobs;
 
   void declare(Arguments& arguments) {
-    arguments.required("FOLDER", path, "An earlier backup, or an empty or new folder");
+    arguments.required("FOLDER", path,
+                       "An earlier backup, an empty or new folder, or s3://BUCKET/FOLDER");
     choice.declare(arguments);
-    arguments.flag("--verify", verifies, "Accepted for older scripts: every run verifies");
+    arguments.flag("--verify", verifies,
+                   "In a bucket, read every pack. A folder is always read whole");
     arguments.flag("--prune", prunes, "Delete the backup's copies of released marks");
     arguments.optional("--jobs", at_once, "Marks at once (default: 4)");
   }
@@ -107,8 +110,9 @@ struct Backup {
     if (prunes && !choice.empty()) fail(Cause::kInvalid, "--prune takes no filter");
     rerun::MarkJobs jobs = mark_jobs(context, at_once, "Backing up");
     context.ask(protocol::GetVersion());  // No folder is made for a cluster that is not there.
-    BackupFolder folder(path, BackupFolder::Use::kWrite);
-    const uint64_t damaged = folder.objects().check();
+    BackupFolder folder(path, BackupFolder::Use::kWrite, context.settings());
+    const uint64_t damaged = folder.contents().check(
+        verifies ? rerun::BackupContents::Check::kThorough : rerun::BackupContents::Check::kUsual);
     const auto [chosen, in_bin, is_list_confirmed, may_lack_marks, live] =
         choose(context, choice, folder);
     for (const MarkId& mark : in_bin)
@@ -177,10 +181,13 @@ struct Backup {
 struct Recover {
   std::string path;
   std::vector<std::string> prefixes;
+  std::string to;
   uint64_t at_once = kUsualJobs;
 
   void declare(Arguments& arguments) {
-    arguments.required("FOLDER", path, "A backup");
+    arguments.required("FOLDER", path, "A backup: a folder, or s3://BUCKET/FOLDER");
+    arguments.optional("--to", to,
+                       "Copy them to this new folder, as a backup, and need no cluster");
     arguments.optional("MARKS", prefixes, "Their ids, or the first few digits (default: all)");
     arguments.optional("--jobs", at_once, "Marks at once (default: 4)");
   }
@@ -197,9 +204,25 @@ struct Recover {
     return {chosen.begin(), chosen.end()};
   }
 
+  Exit copy(Context& context, const BackupFolder& from, rerun::MarkJobs& jobs) const {
+    std::vector<MarkId> all = from.marks();
+    std::ranges::copy(from.marks(Shelf::kReleased), std::back_inserter(all));
+    const std::vector<MarkId> marks = chosen_of(all);
+    if (rerun::names_a_bucket(to) ||
+        (std::filesystem::exists(to) && !std::filesystem::is_empty(to)))
+      fail(Cause::kInvalid, "--to takes a new or empty folder");
+    copy_backup(from, marks, BackupFolder(to, BackupFolder::Use::kWrite, context.settings()), jobs);
+    const size_t copied = marks.size() - jobs.problems.size();
+    return report(context, {{"copied", copied}},
+                  fmt::format("Marks: {} copied to {}, {} failed.", copied, printable(to),
+                              jobs.problems.size()),
+                  jobs);
+  }
+
   Exit run(Context& context) const {
     rerun::MarkJobs jobs = mark_jobs(context, at_once, "Recovering");
-    BackupFolder folder(path, BackupFolder::Use::kRead);
+    BackupFolder folder(path, BackupFolder::Use::kRead, context.settings());
+    if (!to.empty()) return copy(context, folder, jobs);
     const std::vector<MarkId> marks = chosen_of(folder.marks());
     context.ask(protocol::GetVersion());  // Or each mark would wait for gateways that are down.
     // First, so that no revoked token can reach a mark.
@@ -232,9 +255,10 @@ struct Recover {
   }
 };
 
-const Registered<Backup> kBackup(Topic::kCluster, "backup",
-                                 "Copy marks and their edits to a folder, or bring it up to date",
-                                 "tickrec backup /mnt/backups/tickrec");
+const Registered<Backup> kBackup(
+    Topic::kCluster, "backup",
+    "Copy marks and their edits to a folder or a bucket, or bring it up to date",
+    "tickrec backup /mnt/backups/tickrec");
 const Registered<Recover> kRecover(Topic::kCluster, "recover",
                                    "Put a backup's marks into the cluster, under their own ids",
                                    "tickrec recover /mnt/backups/tickrec");

@@ -35,6 +35,38 @@ Note unpack_note(std::span<const Bytes> contents) {
   return format::parse<Note>(format::decompress(frame, kMostNoteBytes), "a note of packs");
 }
 
+std::vector<std::vector<ObjectId>> runs_of(const Note& note, std::unordered_set<ObjectId> seen) {
+  std::vector<std::vector<ObjectId>> runs;
+  using format::Hold;
+  using format::Piece;
+  const auto add = [&](const Piece& piece) {
+    for (const Bytes& id : piece.objects()) {
+      if (seen.emplace(id).second) runs.back().emplace_back(id);
+    }
+  };
+  const auto is_shared = [](const Piece& piece) {
+    return piece.kind() == Piece::BASE ||
+           (piece.kind() == Piece::BUILD && !format::has_first_answers(piece));
+  };
+  for (const bool is_rerun : {true, false}) {
+    std::vector<const Piece*> own;
+    for (const Hold& hold : note.holds()) {
+      if ((hold.purpose() <= Hold::SHORTCUT) != is_rerun) continue;
+      for (const Piece& piece : hold.pieces()) {
+        if (!is_shared(piece)) {
+          own.push_back(&piece);
+          continue;
+        }
+        runs.emplace_back();
+        add(piece);
+      }
+    }
+    runs.emplace_back();
+    for (const Piece* piece : own) add(*piece);
+  }
+  return runs;
+}
+
 Claimant claimant_of(const Note& note) {
   Bytes ids;
   for (const format::Hold& hold : note.holds()) ids += hold.id();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <unordered_set>
 
 #include "cold/note.pb.h"
 #include "cold/pack_store.hpp"
@@ -12,6 +13,11 @@ namespace tickrec::cold {
 format::Packed pack_note(const Note& note);
 // From the contents of that piece's objects. Throws kDamaged.
 Note unpack_note(std::span<const Bytes> contents);
+
+// Once, every object of its holds that is not `seen`. No pack spans two runs, and each build and
+// base is a run of its own, since other marks have the same. What a re-run reads comes first.
+std::vector<std::vector<ObjectId>> runs_of(const Note& note,
+                                           std::unordered_set<ObjectId> seen = {});
 
 // Equal for all notes of the same holds. A note's hold has an id that begins with its tag.
 Claimant claimant_of(const Note& note);

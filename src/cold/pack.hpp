@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -10,12 +11,23 @@
 // their ids, in order, which are never written to the store.
 namespace tickrec::cold {
 
-// Whether a pack ends with this object, when it then has `pack_bytes`. That mostly depends on the
-// object alone, so lists that share a run of objects share packs.
-bool ends_pack(const format::Object& object, uint64_t pack_bytes);
+// Cuts a run of objects into packs. Whether one ends a pack mostly depends on that object alone, so
+// runs that have a stretch in common share packs.
+class PackCutter {
+ public:
+  explicit PackCutter(size_t objects_in_run) : left_(objects_in_run) {}
+  // The pack that ends with this object, if one does.
+  std::optional<std::vector<format::Object>> add(format::Object object);
+
+ private:
+  size_t left_;
+  std::vector<format::Object> objects_;
+  uint64_t bytes_ = 0;
+};
 
 // What all packs of these objects have as the first part of their names. It gives no id away.
 std::string group_of(std::span<const ObjectId> ids);
+std::string group_of(std::span<const format::Object> objects);
 
 // Equal input gives equal bytes.
 Bytes seal(std::string_view name, std::span<const format::Object> objects);

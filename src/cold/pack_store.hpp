@@ -34,7 +34,8 @@ class PackStore {
   // What tells the bucket from all others. The first call ever gives it one.
   static os::Task<Bytes> identify(os::Host& host, Bucket& bucket);
 
-  // A pack of exactly these objects, which `by` claims, and which has been read back.
+  // A pack of exactly these objects, which `by` claims, and which has been read back. Two that
+  // add the same new pack at once each write one.
   os::Task<PackEntry> add(Claimant by, Objects objects);
   // Throws kDamaged, if it is missing too.
   os::Task<Objects> read(PackEntry pack);

@@ -46,11 +46,11 @@ TEST(Pack, AChangedObjectLeavesMostOthersInTheSamePacks) {
   while (objects.size() < 200) objects.emplace_back(random.bytes(200'000));
   const auto groups = [&] {
     std::set<std::string> found;
+    PackCutter cutter(objects.size());
     std::vector<ObjectId> ids;
     for (const format::Object& object : objects) {
       ids.push_back(object.id());
-      if (ends_pack(object, ids.size() * object.size()))
-        found.insert(group_of(std::exchange(ids, {})));
+      if (cutter.add(object)) found.insert(group_of(std::exchange(ids, {})));
     }
     return found;
   };

@@ -164,6 +164,10 @@ const std::array<Key, 30> kKeys{{
      [](Settings& s, Text t) { s.second_cold_store.key = t; }},
     {{"second_cold_store_copies", "As for the first", kServers},
      [](Settings& s, Text t) { s.second_cold_store.copies = number(t, 0U, 2U); }},
+    {{"backup_store_key", "ID:SECRET of a backup's bucket (default: from the AWS_ variables)"},
+     [](Settings& s, Text t) { s.backup_store_key = t; }},
+    {{"backup_secret", "What a backup in a bucket is encrypted with"},
+     [](Settings& s, Text t) { s.backup_secret = t; }},
     {{"log_level", "debug, info, warning, error or off (default: info)"},
      [](Settings& /*s*/, Text t) { set_log_level(t); }},
 }};

@@ -45,6 +45,8 @@ struct Settings {
   ColdStore cold_store;
   ColdStore second_cold_store;
   std::chrono::milliseconds cold_after{};  // 0: no mark moves.
+  std::string backup_store_key;
+  std::string backup_secret;
 
   // The text of each key that was given, wherever that was, with its paths made absolute.
   std::map<std::string, std::string> given;

@@ -11,6 +11,7 @@ import pytest
 
 from harness import Cluster, wait_until
 from lan import Lan
+from minio import Minio, install_minio
 from obedient import Server
 from order import deal_longest_first
 from processes import kill_each, processes_with
@@ -119,3 +120,12 @@ def lan(tmp_path):
     made = Lan(tmp_path / "lan")
     yield made
     made.close()
+
+
+@pytest.fixture
+def s3(tmp_path):
+    """A minio.Minio."""
+    if not (program := install_minio()):
+        pytest.skip("MinIO comes from conda-forge: install micromamba")
+    with contextlib.closing(Minio(program, tmp_path)) as server:
+        yield server.wait_ready()

@@ -1,7 +1,5 @@
 #include "recorder/cold/packer.hpp"
 
-#include <unordered_set>
-
 #include "base/log.hpp"
 #include "cold/note.hpp"
 #include "cold/pack.hpp"
@@ -36,39 +34,6 @@ std::vector<Hold> choose(const protocol::ListHolds::Reply& here,
   std::ranges::sort(chosen, {},
                     [](const Hold& hold) { return std::pair(hold.purpose(), hold.id()); });
   return chosen;
-}
-
-// Every object once. No pack spans two runs, and each build and base is a run of its own, since
-// other marks have the same. What a re-run reads comes first.
-std::vector<std::vector<ObjectId>> runs_of(const cold::Note& note) {
-  std::vector<std::vector<ObjectId>> runs;
-  std::unordered_set<ObjectId> seen;
-  const auto add = [&](const Piece& piece) {
-    for (const Bytes& id : piece.objects()) {
-      if (seen.emplace(id).second) runs.back().emplace_back(id);
-    }
-  };
-  const auto is_shared = [](const Piece& piece) {
-    return piece.kind() == Piece::BASE ||
-           (piece.kind() == Piece::BUILD && !format::has_first_answers(piece));
-  };
-  for (const bool is_rerun : {true, false}) {
-    std::vector<const Piece*> own;
-    for (const Hold& hold : note.holds()) {
-      if ((hold.purpose() <= Hold::SHORTCUT) != is_rerun) continue;
-      for (const Piece& piece : hold.pieces()) {
-        if (!is_shared(piece)) {
-          own.push_back(&piece);
-          continue;
-        }
-        runs.emplace_back();
-        add(piece);
-      }
-    }
-    runs.emplace_back();
-    for (const Piece* piece : own) add(*piece);
-  }
-  return runs;
 }
 
 // Two recorders that have found the same packs make the same hold.
@@ -150,6 +115,23 @@ os::Task<> Packer::pack(protocol::PackHolds order) {
   store->note_refusal(Error(Cause::kDiskFull, "the recorder has no room for a note of the packs"));
 }
 
+// A session's marks are due together, and would each write their checkpoint.
+os::Task<cold::PackEntry> Packer::add_in_turn(cold::PackStore packs, cold::Claimant by,
+                                              cold::PackStore::Objects objects) {
+  struct Turn {
+    Packer& of;
+    std::string group;
+    ~Turn() {
+      of.adding_.erase(group);
+      of.added_.notify();
+    }
+  };
+  const std::string group = cold::group_of(objects);
+  while (!adding_.insert(group).second) co_await added_.wait();
+  const Turn turn{*this, group};
+  co_return co_await packs.add(std::move(by), std::move(objects));
+}
+
 os::Task<> Packer::write_packs(ColdStore& store, cold::Note& note) {
   const cold::Claimant claimant = cold::claimant_of(note);
   cold::PackStore packs = store.packs(note.folder());
@@ -158,22 +140,20 @@ os::Task<> Packer::write_packs(ColdStore& store, cold::Note& note) {
     if (!added.outcome) store.note_refusal(added.outcome.error());
     *note.mutable_packs(added.key) = std::move(*added.outcome);
   };
-  for (const std::vector<ObjectId>& run : runs_of(note)) {
-    cold::PackStore::Objects objects;
-    uint64_t bytes = 0;
+  for (const std::vector<ObjectId>& run : cold::runs_of(note)) {
+    cold::PackCutter cutter(run.size());
     for (size_t next = 0; next < run.size();) {
       std::vector<ObjectId> ids(run.begin() + next,
                                 run.begin() + std::min(next + kObjectsReadAtOnce, run.size()));
       std::vector<Bytes> contents = co_await desk_.read(std::move(ids));
       for (Bytes& content : contents) {
-        const format::Object& object = objects.emplace_back(std::move(content));
+        format::Object object(std::move(content));
         if (object.id() != run[next++]) fail(Cause::kUnavailable, "its copy here is not whole");
-        bytes += object.size();
-        if (next < run.size() && !cold::ends_pack(object, bytes)) continue;
+        std::optional<cold::PackStore::Objects> objects = cutter.add(std::move(object));
+        if (!objects) continue;
         if (adding.pending() == kPacksAtOnce) finish((co_await adding.next()).value());
-        adding.add(note.packs_size(), packs.add(claimant, std::exchange(objects, {})));
+        adding.add(note.packs_size(), add_in_turn(packs, claimant, std::move(*objects)));
         note.add_packs();
-        bytes = 0;
       }
     }
   }

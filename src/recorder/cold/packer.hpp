@@ -31,6 +31,8 @@ class Packer {
   os::Task<> see_through(Key key, protocol::PackHolds order);
   os::Task<> pack(protocol::PackHolds order);
   os::Task<> write_packs(ColdStore& store, cold::Note& note);
+  os::Task<cold::PackEntry> add_in_turn(cold::PackStore packs, cold::Claimant by,
+                                        cold::PackStore::Objects objects);
 
   os::Loop& loop_;
   ColdStores& stores_;
@@ -38,6 +40,8 @@ class Packer {
   const Desk desk_;
   std::set<Key> taken_;
   uint64_t packed_marks_ = 0;
+  std::set<std::string> adding_;  // The groups of packs.
+  os::Signal added_{loop_};
   os::Turnstile turns_;
   os::Scope tasks_;
 };

@@ -1,1 +1,1 @@
-tickrec_library(backup LINKS tickrec_rerun tickrec_ledger)
+tickrec_library(backup LINKS tickrec_cold tickrec_rerun tickrec_ledger)

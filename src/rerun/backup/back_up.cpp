@@ -4,7 +4,9 @@
 #include <set>
 #include <unordered_set>
 
+#include "base/files.hpp"
 #include "rerun/backup/newer_edits.hpp"
+#include "rerun/source/object_folder.hpp"
 #include "rerun/source/transfer.hpp"
 
 namespace tickrec::rerun {
@@ -13,9 +15,6 @@ namespace {
 using format::Fact;
 using format::Hold;
 using Shelf = BackupFolder::Shelf;
-
-// Each object of a batch is an open file.
-constexpr size_t kBatchObjects = 64;
 
 // Empty if there is none. One that is damaged is made anew.
 BackedUpMark earlier_copy(const std::filesystem::path& file) {
@@ -28,8 +27,7 @@ BackedUpMark earlier_copy(const std::filesystem::path& file) {
 }
 
 bool has_objects(BackupFolder& folder, const BackedUpMark& mark) {
-  return std::ranges::all_of(mark.objects(),
-                             [&](const ObjectId& id) { return folder.objects().has(id); });
+  return folder.contents().has_all(MarkId(mark.holds.at(0).mark().id()), mark.objects());
 }
 
 std::vector<Fact> merged(std::vector<Fact> in_cluster, const std::vector<Fact>& backed_up) {
@@ -37,34 +35,14 @@ std::vector<Fact> merged(std::vector<Fact> in_cluster, const std::vector<Fact>& 
   return edits_to_back_up(backed_up, in_cluster);
 }
 
-void copy_objects(Recording& recording, const Hold& hold, ObjectFolder& objects,
-                  BackupCounts& counts) {
-  std::vector<protocol::Wanted> wanted;
-  for (const format::Piece& piece : hold.pieces()) protocol::want(wanted, piece);
-  // The disk is not waited for inside a fetch, where that would count against the holders.
-  std::vector<protocol::Wanted> batch;
-  std::unordered_set<ObjectId> seen;
-  for (const protocol::Wanted& object : wanted) {
-    if (seen.insert(object.id).second && !objects.has(object.id)) batch.push_back(object);
-    if (batch.empty() || (batch.size() < kBatchObjects && &object != &wanted.back())) continue;
-    std::vector<format::Object> fetched;
-    recording.fetch_all(
-        std::exchange(batch, {}), [&](format::Object each) { fetched.push_back(std::move(each)); },
-        fmt::format("what it holds of {}", format::window_of(hold)));
-    std::erase_if(fetched, [&](const format::Object& each) { return objects.has(each.id()); });
-    objects.add(fetched);
-    for (const format::Object& each : fetched) counts.bytes += each.size();
-  }
-}
-
-void copy_holds(Recording& recording, BackedUpMark& copy, ObjectFolder& objects,
+void copy_holds(Recording& recording, BackedUpMark& copy, BackupContents& contents,
                 BackupCounts& counts, Gaps& gaps) {
   for (Hold& hold : holds_to_move(recording, Extent::kEverything)) {
     // They only save time, and the cluster itself keeps but one copy.
     if (hold.purpose() == Hold::SPLITS) continue;
     hold.clear_split_steps();
     try {
-      copy_objects(recording, hold, objects, counts);
+      counts.bytes += contents.copy(recording, hold);
     } catch (const Error& error) {
       if (error.cause() != Cause::kUnavailable || copy.holds.empty()) throw;
       gaps.add(error.what());
@@ -101,12 +79,12 @@ void back_up_mark(const Cluster& cluster, const MarkId& mark, BackupFolder& fold
     const auto recording = ClusterRecording::of_mark(cluster, mark.hex(), of_look_up);
     recording->find_holds(
         described, [&](const auto& hold) { return was_whole && is_copied(hold); }, gaps);
-    copy_holds(*recording, copy, folder.objects(), counts, gaps);
+    copy_holds(*recording, copy, folder.contents(), counts, gaps);
   }
 
   const auto bytes_of = [](const Fact& edit) { return edit.SerializeAsString(); };
   const bool is_edited = !std::ranges::equal(copy.edits, earlier.edits, {}, bytes_of, bytes_of);
-  if (is_edited || !has_every_hold) copy.write(folder.file_of(mark));
+  if (is_edited || !has_every_hold) folder.write(folder.file_of(mark), copy.encode());
   gaps.require_none();
   const bool has_changed = is_edited || !was_whole || copy.holds.size() > earlier.holds.size();
   ++(earlier.holds.empty() ? counts.added : has_changed ? counts.updated : counts.unchanged);
@@ -159,10 +137,30 @@ uint64_t prune(BackupFolder& folder, MarkJobs& jobs, std::vector<MarkId> not_set
     for (const Shelf shelf : {Shelf::kMarks, Shelf::kReleased})
       std::filesystem::remove(folder.file_of(mark, shelf));
   }
-  for (const ObjectId& id : folder.objects().ids()) {
-    if (!named.contains(id)) folder.objects().remove(id);
-  }
+  folder.contents().prune(released, named);
   return released.size();
+}
+
+void copy_backup(const BackupFolder& from, const std::vector<MarkId>& marks, const BackupFolder& to,
+                 MarkJobs& jobs) {
+  ObjectFolder objects(to.path());
+  jobs.run(marks, [&](const Cluster& cluster, const MarkId& mark) {
+    const Shelf shelf = exists(from.file_of(mark)) ? Shelf::kMarks : Shelf::kReleased;
+    const BackedUpMark copy = BackedUpMark::read(from.file_of(mark, shelf));
+    const protocol::ObjectSource source = from.contents().source_of(mark);
+    bool is_whole = true;
+    for (const ObjectId& id : copy.objects()) {
+      if (objects.has(id)) continue;
+      const format::Object object(std::move(cluster.real.run(source({id})).at(0)));
+      is_whole = is_whole && object.id() == id;
+      if (object.id() == id) objects.add({object});
+    }
+    to.write(to.file_of(mark, shelf), copy.encode());
+    if (!is_whole) fail(Cause::kDamaged, "the backup has lost part of it");
+  });
+  for (const std::filesystem::path& file : std::filesystem::directory_iterator(from.path())) {
+    if (file.extension() == ".json") to.write(to.path() / file.filename(), read_file(file));
+  }
 }
 
 }  // namespace tickrec::rerun

@@ -29,4 +29,9 @@ void find_incomplete_marks(BackupFolder& folder, BackupFolder::Shelf shelf, Mark
 // same way.
 uint64_t prune(BackupFolder& folder, MarkJobs& jobs, std::vector<MarkId> not_set_aside = {});
 
+// Copies these marks as they are, on whichever shelf, with the backup's other files. `to` must be a
+// new folder.
+void copy_backup(const BackupFolder& from, const std::vector<MarkId>& marks, const BackupFolder& to,
+                 MarkJobs& jobs);
+
 }  // namespace tickrec::rerun

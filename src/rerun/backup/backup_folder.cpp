@@ -7,6 +7,7 @@
 
 #include "base/files.hpp"
 #include "base/text.hpp"
+#include "rerun/backup/bucket_backup.hpp"
 #include "rerun/source/file_recording.hpp"
 
 namespace tickrec::rerun {
@@ -33,14 +34,14 @@ BackedUpMark BackedUpMark::read(const fs::path& file) {
   return {recording.holds(), recording.facts()};
 }
 
-void BackedUpMark::write(const fs::path& file) const {
+Bytes BackedUpMark::encode() const {
   Bytes content;
   format::ArchiveWriter archive([&](uint64_t /*offset*/, BytesView bytes) { content += bytes; },
                                 format::ArchiveKind::kBackup, holds.at(0).session());
   for (const format::Hold& hold : holds) archive.add(hold);
   for (const format::Fact& edit : edits) archive.add(edit);
   archive.finish();
-  write_file(file, content, 0600);
+  return content;
 }
 
 std::vector<ObjectId> BackedUpMark::objects() const {
@@ -59,9 +60,17 @@ bool keep_the_same(const format::Hold& one, const format::Hold& other) {
          std::ranges::equal(one.pieces(), other.pieces(), {}, bytes_of, bytes_of);
 }
 
-BackupFolder::BackupFolder(const fs::path& path, Use use) : path_(path), objects_(path) {
-  const std::string name = printable(path.native());
+BackupFolder::BackupFolder(const std::string& place, Use use, const protocol::Settings& settings)
+    : path_(place) {
   const bool writes = use == Use::kWrite;
+  if (names_a_bucket(place)) {
+    BucketBackup opened = open_bucket_backup(place, settings, writes);
+    path_ = std::move(opened.folder);
+    contents_ = std::move(opened.contents);
+    return;
+  }
+  const fs::path& path = path_;
+  const std::string name = printable(place);
   if (!fs::exists(path / kLabel)) {
     if (!writes) fail(Cause::kInvalid, "{} is not a backup; `tickrec backup` makes one", name);
     if (!is_unused(path)) fail(Cause::kInvalid, "{} is neither a backup nor an empty folder", name);
@@ -75,9 +84,15 @@ BackupFolder::BackupFolder(const fs::path& path, Use use) : path_(path), objects
     if (errno != EWOULDBLOCK) fail_errno("lock " + name);
     fail(Cause::kRefused, "another backup or restore is using {}", name);
   }
-  if (!writes) return;
-  for (const Shelf shelf : {Shelf::kMarks, Shelf::kReleased}) fs::create_directory(path_of(shelf));
-  objects_.begin_writing();
+  for (const Shelf shelf : {Shelf::kMarks, Shelf::kReleased}) {
+    if (writes) fs::create_directory(path_of(shelf));
+  }
+  contents_ = contents_in_folder(path, writes);
+}
+
+void BackupFolder::write(const fs::path& file, BytesView content) const {
+  write_file(file, content, 0600);
+  contents_->keep(file);
 }
 
 fs::path BackupFolder::path_of(Shelf shelf) const {
@@ -104,6 +119,7 @@ bool BackupFolder::move_to(Shelf shelf, const MarkId& mark) const {
   if (std::rename(from.c_str(), file_of(mark, shelf).c_str()) != 0)
     fail_errno("move " + printable(from.native()));
   sync_name(file_of(mark, shelf));
+  contents_->keep(file_of(mark, shelf));
   return true;
 }
 

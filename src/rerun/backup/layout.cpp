@@ -101,8 +101,7 @@ void back_up_layout(const Cluster& cluster, const BackupFolder& folder,
   for (const MarkId& mark : folder.marks()) kept.insert(mark.hex());
   std::erase_if(now.marks, [&](const auto& entry) { return !kept.contains(entry.first); });
   if (now.marks.empty() || now == before) return;
-  write_file(file_in(folder), Json{{"recorders", now.recorders}, {"marks", now.marks}}.dump(),
-             0600);
+  folder.write(file_in(folder), Json{{"recorders", now.recorders}, {"marks", now.marks}}.dump());
 } catch (const Error& error) {
   if (error.cause() != Cause::kDiskFull && error.cause() != Cause::kUnavailable) throw;
 }

@@ -103,15 +103,6 @@ std::vector<Hold> holds_in(const Cluster& cluster, const Described& described, u
   return holds;
 }
 
-os::Task<std::vector<Bytes>> read_objects(const ObjectFolder& objects, std::vector<ObjectId> ids) {
-  std::vector<Bytes> contents;
-  for (const ObjectId& id : ids) {
-    const std::optional<format::Object> object = objects.find(id);
-    contents.push_back(object ? object->content() : "");
-  }
-  co_return contents;
-}
-
 // A hold that cannot be put back costs the mark nothing else. Its error is thrown at the end.
 class Restorer {
  public:
@@ -122,7 +113,7 @@ class Restorer {
         copy_(BackedUpMark::read(folder.file_of(mark))),
         copies_(copies),
         state_(state),
-        sender_(cluster.real.host(), std::bind_front(read_objects, std::cref(folder.objects()))) {}
+        sender_(cluster.real.host(), folder.contents().source_of(mark)) {}
 
   void put_windows_and_edits(SessionHolders& neighbours) {
     const Described described = describe(cluster_, mark_);

@@ -83,7 +83,7 @@ bool back_up_revocations(const Cluster& cluster, const BackupFolder& folder,
   Revoked all = earlier;
   const bool is_confirmed = add_those_of(cluster, settings, all);
   if (all != earlier)
-    write_file(file, to_line({{"tokens", all.tokens}, {"certificates", all.certificates}}), 0600);
+    folder.write(file, to_line({{"tokens", all.tokens}, {"certificates", all.certificates}}));
   return is_confirmed;
 }
 

@@ -5,19 +5,10 @@ import signal
 
 import pytest
 
-import minio
 from harness import COULD_NOT_RUN, Cluster, run, wait_until
 from recordings import expect_exact, session_of
 
 SECRET_NOTE = "the-boss-hides-behind-the-waterfall"
-
-
-@pytest.fixture
-def s3(tmp_path):
-    if not (program := minio.install()):
-        pytest.skip("MinIO comes from conda-forge: install micromamba")
-    with contextlib.closing(minio.Minio(program, tmp_path)) as server:
-        yield server.wait_ready()
 
 
 @pytest.fixture

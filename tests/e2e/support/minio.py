@@ -16,7 +16,7 @@ PACKAGE = "minio-server=2025.01.20.14.49.07"
 ADDRESS = ("127.0.0.1", 9000)
 
 
-def install() -> Path | None:
+def install_minio() -> Path | None:
     """None if it is missing, and there is no micromamba to install it."""
     prefix = BUILD / "minio"
     with open(BUILD / "minio.lock", "w") as lock:
