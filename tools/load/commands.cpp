@@ -68,6 +68,8 @@ std::vector<os::HostAndPort> hosts_on_one_computer(const Workload::Cluster& clus
 }
 
 void check_possible(const Workload& workload, bool separate) {
+  if (separate && workload.cluster.cold_after_s > 0)
+    fail(Cause::kInvalid, "cold_after_s needs one computer, since its stores are folders");
   for (const Event& event : workload.events) {
     const bool needs_root = event.kind == Kind::kPartition || event.kind == Kind::kSlow ||
                             (event.kind == Kind::kPowerLoss && !separate);

@@ -248,6 +248,7 @@ void Events::happen(size_t index, const Victims& victims) {
   times_s_.push_back(run_.now_s());
   run_.findings.cluster.sample("event_delay_ms", 1000 * std::max(0.0, run_.now_s() - event.at_s));
   if (event.for_s > 0) times_s_.push_back(run_.now_s() + event.for_s);
+  if (event.hits_store()) return faults_.strike_store(event);
   if (!event.has_target()) return scope_.spawn(bursts_.make(index));
   if (event.kind == Kind::kMarkBurst) {
     if (victims.empty()) return;

@@ -13,6 +13,14 @@ namespace {
 constexpr double kFailoverS = 5;
 constexpr double kSurveyLeadS = 0.1;
 
+std::optional<std::filesystem::path> packs_in(const std::filesystem::path& store) {
+  std::error_code hidden;
+  for (const auto& cluster : std::filesystem::directory_iterator(store, hidden)) {
+    if (std::filesystem::exists(cluster.path() / "packs")) return cluster.path() / "packs";
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Faults::Faults(Run& run, Servers& servers, Rooms& rooms, Presses& presses)
@@ -80,11 +88,30 @@ void Faults::strike(const Event& event, Role role, uint64_t unit, Machine machin
   }
 }
 
+void Faults::strike_store(const Event& event) {
+  const std::filesystem::path store = run_.first_cold_store();
+  const std::optional<std::filesystem::path> packs = packs_in(store);
+  if (!packs) {
+    return run_.findings.fault(
+        run_.findings.cluster, "faults_missed",
+        fmt::format("the {} at {} s found no pack", name_of(event.kind), event.at_s));
+  }
+  log::info("fault", "at_s", fmt::format("{:.2f}", run_.now_s()), "kind", name_of(event.kind));
+  run_.findings.cluster.add(fmt::format("faults.{}", name_of(event.kind)));
+  if (event.kind == Kind::kCorruptStore)
+    return scope_.spawn(corrupt(*packs, run_.draws("corrupt store", ++disk_faults_)));
+  const std::filesystem::path hidden = store.string() + "-hidden";
+  std::filesystem::rename(store, hidden);
+  const auto put_back = [store, hidden] { std::filesystem::rename(hidden, store); };
+  if (event.for_s > 0) scope_.spawn(undo_at(put_back, run_.now_s() + event.for_s));
+}
+
 void Faults::strike_server(const Event& event, Server& server) {
   const double until_s = run_.now_s() + event.for_s;
   switch (event.kind) {
     case Kind::kCorrupt:
-      return scope_.spawn(corrupt(server, run_.draws("corrupt", server.machine(), ++disk_faults_)));
+      return scope_.spawn(
+          corrupt(server.data(), run_.draws("corrupt", server.machine(), ++disk_faults_)));
     case Kind::kOldDisk:
       return scope_.spawn(roll_back(server, until_s));
     case Kind::kPause:
@@ -151,8 +178,8 @@ os::Task<> Faults::restart_at(Server& server, double until_s) {
   co_await server.start();
 }
 
-os::Task<> Faults::corrupt(Server& server, Draws draws) {
-  const auto damage = [data = server.data(), draws] { corrupt_files(data, draws); };
+os::Task<> Faults::corrupt(std::filesystem::path folder, Draws draws) {
+  const auto damage = [folder, draws] { corrupt_files(folder, draws); };
   co_await os::offload(run_.loop(), damage);
 }
 

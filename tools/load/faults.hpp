@@ -21,6 +21,7 @@ class Faults {
   void warn_of(const Event& event, Role role, uint64_t unit);
   // `machine` is where the victim was when it was chosen. It must be one of this driver's.
   void strike(const Event& event, Role role, uint64_t unit, Machine machine);
+  void strike_store(const Event& event);
   // Ends those that are still in force, and returns when they are undone.
   os::Task<> end_all();
   // The machines whose recorders have met a fault.
@@ -37,7 +38,7 @@ class Faults {
   os::Task<> wait_out(double until_s);
   os::Task<> undo_at(std::function<void()> undo, double until_s);
   os::Task<> restart_at(Server& server, double until_s);
-  os::Task<> corrupt(Server& server, Draws draws);
+  os::Task<> corrupt(std::filesystem::path folder, Draws draws);
   os::Task<> roll_back(Server& server, double at_s);
   os::Task<> destroy(Machine machine, std::optional<double> back_s);
 

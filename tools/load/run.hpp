@@ -98,6 +98,8 @@ class Run {
     return sites == nullptr ? -1 : sites->network(layout.zone_of(machine));
   }
   std::filesystem::path folder_of(Machine machine) const;
+  std::filesystem::path first_cold_store() const { return options.folder / "cold-1"; }
+  std::filesystem::path second_cold_store() const { return options.folder / "cold-2"; }
   // All that rooms and their uplinks keep on it.
   void wipe_rooms_files(Machine machine) const;
   // A group that no other process has, by which its packets can be told. Nothing, if no event

@@ -50,6 +50,11 @@ void Server::launch() {
   if (role_ == Role::kRecorder) {
     launch.option("--budget", std::llround(run_.workload.cluster.budget_mb * kMb))
         .option("--mark-share", run_.workload.cluster.mark_share);
+    if (const uint64_t after_s = run_.workload.cluster.cold_after_s; after_s > 0) {
+      launch.option("--cold-after", fmt::format("{}s", after_s))
+          .option("--cold-store", run_.first_cold_store().string())
+          .option("--second-cold-store", run_.second_cold_store().string());
+    }
   }
   launch.log = log();
   launch.group = group_;
@@ -119,6 +124,10 @@ Servers::Servers(Run& run) : run_(run), scope_(run.loop()) {
     }
   };
   if (!run.options.recorded) return;
+  if (run.workload.cluster.cold_after_s > 0) {
+    std::filesystem::create_directories(run.first_cold_store());
+    std::filesystem::create_directories(run.second_cold_store());
+  }
   add(Role::kGateway, run.layout.gateways());
   add(Role::kRecorder, run.layout.recorders());
   if (run.options.workers) add(Role::kWorker, run.layout.workers());

@@ -19,8 +19,9 @@ using Names = std::span<const std::string_view>;
 
 // Each list is in the order of its enum.
 constexpr auto kKinds = std::to_array<std::string_view>(
-    {"corrupt", "crash", "destroy", "lose_log", "mark_burst", "new_build", "old_disk", "partition",
-     "pause", "power_loss", "release_burst", "rerun_burst", "restart", "slow"});
+    {"corrupt", "corrupt_store", "crash", "destroy", "hide_store", "lose_log", "mark_burst",
+     "new_build", "old_disk", "partition", "pause", "power_loss", "release_burst", "rerun_burst",
+     "restart", "slow"});
 constexpr uint64_t kMostZones = 5;  // Scaling leaves each a recorder.
 constexpr auto kTargets = std::to_array<std::string_view>(
     {"any_gateway", "any_uplink", "all_recorders", "any_recorder", "any_room", "busiest_recorder",
@@ -138,6 +139,7 @@ void read_cluster(Section& in, Workload::Cluster& cluster) {
   in.number("budget_mb", cluster.budget_mb, 1, 1e9);
   in.number("mark_share", cluster.mark_share, 0, 1);
   in.number("prefill_percent", cluster.prefill_percent, 0, 100);
+  in.integer("cold_after_s", cluster.cold_after_s, 0, kWeekS);
   if (cluster.recorders > cluster.machines)
     in.reject("recorders", fmt::format("is {}, but each needs its own machine and there are {}",
                                        cluster.recorders, cluster.machines));
@@ -295,6 +297,8 @@ Workload parse_workload(std::string_view toml, const std::string& name) {
     const Event& event = workload.events.emplace_back(read_event(in));
     if (event.at_s > workload.duration_s)
       in.reject("at_s", fmt::format("is after the load has ended, at {} s", workload.duration_s));
+    if (event.hits_store() && workload.cluster.cold_after_s == 0)
+      in.reject("kind", "needs cold_after_s in [cluster]");
   });
   top.finish();
   if (!top.has("rooms")) workload.rooms.emplace_back();

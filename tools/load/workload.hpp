@@ -41,8 +41,10 @@ struct RoomGroup {
 
 enum class Kind : uint8_t {
   kCorrupt,
+  kCorruptStore,
   kCrash,
   kDestroy,
+  kHideStore,
   kLoseLog,
   kMarkBurst,
   kNewBuild,
@@ -84,7 +86,10 @@ struct Event {
   uint64_t count = 1;
   double for_s = 0;
 
-  bool has_target() const { return kind != Kind::kReleaseBurst && kind != Kind::kRerunBurst; }
+  bool hits_store() const { return kind == Kind::kCorruptStore || kind == Kind::kHideStore; }
+  bool has_target() const {
+    return kind != Kind::kReleaseBurst && kind != Kind::kRerunBurst && !hits_store();
+  }
   bool follows_new_mark() const {
     return target == Target::kNewMarkHolder || target == Target::kNewMarkRoom;
   }
@@ -107,6 +112,7 @@ struct Workload {
     double budget_mb = 2000;
     double mark_share = 0.5;
     double prefill_percent = 0;
+    uint64_t cold_after_s = 0;
   } cluster;
 
   std::vector<RoomGroup> rooms;
