@@ -29,3 +29,14 @@ The threshold is on marks and not on the budget, so a new cluster still starts c
 
 In the simulation, 400 rooms of two maps on 40 recorders then gave each a median of 12 partners. It cannot be many more, since a room's three recorders are among eight neighbours on the ring.
 Three losses at once now hit some mark more often: any three of eight neighbours share one.
+
+We then destroyed one of 13 real recorders, each with 2.1 GB of marks, on a quiet computer with 32 cores and one disk. Each mark had a map of its own. After each run, twelve `dd conv=fsync` wrote as much to that disk.
+
+| Run | Repair, MB/s | `dd`, MB/s | Part |
+|---|--:|--:|--:|
+| 1 | 741 | 1,409 | 53% |
+| 2 | 894 | 1,771 | 50% |
+| 3 | 730 | 1,913 | 38% |
+
+All marks had three copies again after 22 s, of which 20 s are the grace. The copying lasts under 3 s, so its start and end weigh heavily: in the middle it ran at 900 to 1,400 MB/s.
+Separate disks and links, and recorders of terabytes, have not been measured.
