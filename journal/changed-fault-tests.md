@@ -158,3 +158,8 @@ The two tests of `diverged_marks` and `test_idle_connections_give_way_to_a_new_o
 Each of the three had packed the mark itself and made the same note, so no `Keep` had carried it, and the referee knew only notes that it had overheard.
 It now reads notes from the disks too. A store still counts only if its note is on three machines and every object can be read from its packs.
 Half of that scenario's seeds now also run gateways that keep no mark in memory.
+The referee's author read the change, and found it as strict: it learns only of notes, and both conditions stand.
+
+## The load driver, with cold stores
+
+Its watch on repair counts each listed store as one holder. A second reader found it as strict without stores. With them it takes the listing's word, as it does for recorders, and the audit's re-runs still judge loss.

@@ -22,7 +22,7 @@ os::Task<Holders> find_marks(const Run& run, std::string filter, std::string val
     std::vector<std::string>& machines = marks[mark.at("id")];
     for (const Json& holder : mark.at("holders")) machines.push_back(holder.at("machine"));
     // Each of the driver's stores counts as one machine.
-    for (const Json& store : mark.at("cold_stores")) machines.push_back(store);
+    for (const Json& store : mark.value("cold_stores", Json::array())) machines.push_back(store);
   }
   co_return marks;
 }

@@ -1,5 +1,9 @@
 #include "rerun/backup/bucket_backup.hpp"
 
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
 #include <boost/algorithm/string/predicate.hpp>
 #include <condition_variable>
 #include <fstream>
@@ -33,10 +37,14 @@ cold::Claimant claimant_of(const MarkId& mark) {
   return {mark, Bytes(cold::Claimant::kTagBytes, '\0')};
 }
 
+// It is locked while in use, so that the next one can remove what a killed command has left.
 class TemporaryFolder {
  public:
-  TemporaryFolder() : path_(fs::temp_directory_path() / "tickrec-backup-XXXXXX") {
+  TemporaryFolder() : path_(fs::temp_directory_path() / fmt::format("{}XXXXXX", kPrefix)) {
+    remove_abandoned();
     if (::mkdtemp(path_.data()) == nullptr) fail_errno("make a temporary folder");
+    lock_ = open_folder(path_);
+    if (lock_ && ::flock(lock_.get(), LOCK_EX) == 0) write_file(path() / kWasLocked, "");
   }
   TemporaryFolder(const TemporaryFolder&) = delete;
   ~TemporaryFolder() {
@@ -46,7 +54,27 @@ class TemporaryFolder {
   fs::path path() const { return path_; }
 
  private:
+  static constexpr std::string_view kPrefix = "tickrec-backup-";
+  static constexpr std::string_view kWasLocked = ".temporary";  // No user's backup has this file.
+
+  static Fd open_folder(const fs::path& path) {
+    return Fd(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  }
+
+  static void remove_abandoned() {
+    std::error_code ignored;
+    for (const fs::path& path : fs::directory_iterator(fs::temp_directory_path(), ignored)) {
+      if (!path.filename().native().starts_with(kPrefix)) continue;
+      const Fd folder = open_folder(path);
+      struct stat status{};
+      if (!folder || ::fstat(folder.get(), &status) != 0 || status.st_uid != ::geteuid()) continue;
+      if (fs::exists(path / kWasLocked, ignored) && ::flock(folder.get(), LOCK_EX | LOCK_NB) == 0)
+        fs::remove_all(path, ignored);
+    }
+  }
+
   std::string path_;
+  Fd lock_;
 };
 
 // Reads one mark's objects, a few packs at a time.

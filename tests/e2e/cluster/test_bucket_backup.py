@@ -1,4 +1,6 @@
 """`backup` and `recover` with a real S3 server."""
+import fcntl
+import os
 import shutil
 import signal
 
@@ -55,6 +57,21 @@ def test_marks_and_edits_outlive_the_cluster_and_nothing_is_stored_in_clear(make
     assert new.json("show", marks[0])["facts"]["ticket"] == "ASH-1"
     assert [new.json("rerun", mark)["verdict"] for mark in marks] == ["identical"] * 3
     assert not list((tmp_path / "temporary").glob("tickrec-backup-*"))
+
+
+def test_only_abandoned_temporary_folders_are_removed(make_small, s3, tmp_path):
+    cluster = make_small()
+    folders = [tmp_path / f"temporary/tickrec-backup-{name}"
+               for name in ("killed", "in_use", "monday")]
+    for folder in folders:
+        (folder / "marks").mkdir(parents=True)
+    for folder in folders[:2]:
+        (folder / ".temporary").touch()
+    in_use = os.open(folders[1], os.O_RDONLY)
+    fcntl.flock(in_use, fcntl.LOCK_EX)
+    cluster.json("backup", s3.url())
+    os.close(in_use)
+    assert [folder.exists() for folder in folders] == [False, True, True]
 
 
 def test_a_released_mark_stays_until_it_is_pruned(make_small, s3, tmp_path):
