@@ -16,8 +16,9 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests" / "e2e" / "support"))
 from harness import (BIN, BUILD, SOURCE, Cluster, Program, run,  # type: ignore  # noqa: E402
                      wait_until)
+from processes import children_of  # type: ignore  # noqa: E402
 
-__all__ = ["BIN", "BUILD", "SOURCE", "Cluster", "Program", "run", "wait_until"]
+__all__ = ["BIN", "BUILD", "SOURCE", "Cluster", "Program", "children_of", "run", "wait_until"]
 
 HOUR_STEPS = 108_000
 MARKS_OF_A_ROOM = 200

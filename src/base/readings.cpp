@@ -1,6 +1,32 @@
 #include "base/readings.hpp"
 
+#include "base/error.hpp"
+#include "base/reading_stream.hpp"
+
 namespace tickrec {
+namespace {
+
+Reading read_reading(ByteReader& in) {
+  return {.kind = in.fixed<ReadingKind>(),
+          .path = in.sized(),
+          .number = in.varint(),
+          .version = in.varint(),
+          .error = static_cast<int32_t>(in.varint()),
+          .answer = in.sized()};
+}
+
+// Nothing if the first is not whole.
+std::optional<Reading> take_reading(BytesView& packed) try {
+  if (packed.empty()) return std::nullopt;
+  ByteReader in(packed);
+  const Reading reading = read_reading(in);
+  packed = in.rest();
+  return reading;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+}  // namespace
 
 void append_reading(Bytes& packed, const Reading& reading) {
   ByteWriter out(packed);
@@ -14,15 +40,23 @@ void append_reading(Bytes& packed, const Reading& reading) {
 
 std::vector<Reading> unpack_readings(BytesView packed) {
   std::vector<Reading> readings;
-  for (ByteReader in(packed); !in.done();) {
-    readings.push_back({.kind = in.fixed<ReadingKind>(),
-                        .path = in.sized(),
-                        .number = in.varint(),
-                        .version = in.varint(),
-                        .error = static_cast<int32_t>(in.varint()),
-                        .answer = in.sized()});
-  }
+  for (ByteReader in(packed); !in.done();) readings.push_back(read_reading(in));
   return readings;
+}
+
+void ReadingStream::add(BytesView block) {
+  constexpr size_t kBytesPerTry = 64 << 10;
+  while (!begun_.empty() && !block.empty()) {
+    const BytesView more = block.substr(0, kBytesPerTry);
+    BytesView rest = begun_.append(more);
+    const std::optional<Reading> reading = take_reading(rest);
+    block.remove_prefix(more.size() - (reading ? rest.size() : 0));
+    if (!reading) continue;
+    take_(*reading);
+    begun_.clear();
+  }
+  while (const std::optional<Reading> reading = take_reading(block)) take_(*reading);
+  begun_.append(block);
 }
 
 // The time at which the room opened is the same in every step, and so compresses to nothing.

@@ -2,18 +2,19 @@
 #include <malloc.h>
 #include <sys/file.h>
 #include <unistd.h>
-#include <xxhash.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/files.hpp"
 #include "base/log.hpp"
+#include "base/priority.hpp"
 #include "base/process.hpp"
 #include "base/text.hpp"
 #include "cli/command.hpp"
 #include "os/real_disk.hpp"
 #include "os/scope.hpp"
 #include "protocol/cluster_name.hpp"
+#include "protocol/press_lock.hpp"
 #include "protocol/session_key.hpp"
 #include "sdk/capture/mapping.hpp"
 #include "sdk/shared_memory/shared.hpp"
@@ -21,6 +22,8 @@
 #include "uplink/client_uploads/listener.hpp"
 #include "uplink/folder.hpp"
 #include "uplink/machine_folders.hpp"
+#include "uplink/packing/room_packing.hpp"
+#include "uplink/parts_on_disk.hpp"
 #include "uplink/self_restart.hpp"
 #include "uplink/session_priority.hpp"
 #include "uplink/unsent_folder.hpp"
@@ -83,20 +86,14 @@ std::shared_ptr<os::File> inherited_recording(os::Loop& loop, const os::Path& pa
   return os::adopt_file(loop, path, std::move(copy));
 }
 
-format::PackedBuild load_build(const shared_memory::SharedFeed& room) {
-  const shared_memory::SessionStart& start = room.start();
-  Bytes library = read_file(inherited_path(shared_memory::kGameFd));
-  if (XXH3_64bits(library.data(), library.size()) != room.game_digest()) {
-    fail(Cause::kUnavailable, "{} was overwritten while its room opened; open the room again",
-         printable(start.game_path));
-  }
-  return format::pack_build(std::move(library));
+uplink::Spool spool_of(os::Host& host, const shared_memory::SharedFeed& room) {
+  return {open_memory_file(host, room.spool_fd()), uplink::UplinkOptions().spool_slots};
 }
 
 // A later uplink of the room finds the first one's key, and so gives the same name.
 void name_session(os::Host& host, shared_memory::SharedFeed& room, const std::string& token) {
   using uplink::LiveSession;
-  uplink::Spool spool(open_memory_file(host, room.spool_fd()), uplink::UplinkOptions().spool_slots);
+  uplink::Spool spool = spool_of(host, room);
   const Bytes key =
       spool.get(LiveSession::kKeyEntry).value_or(protocol::new_session_key(host.random));
   spool.put(LiveSession::kKeyEntry, key);
@@ -340,6 +337,7 @@ struct Uplink {
   std::string folder;
   bool send_unsent = false;
   bool keep_trying = false;
+  std::optional<uint64_t> pack_set_up;
 
   void declare(Arguments& arguments) {
     arguments.optional("--folder", folder, "Record to this folder instead of a cluster");
@@ -347,11 +345,34 @@ struct Uplink {
                    "Serve no room, but send what ended rooms left on this machine");
     arguments.flag("--keep-trying", keep_trying,
                    "As the sender that rooms start: wait for refusals to end, and name no others");
+    arguments.optional("--pack-set-up", pack_set_up,
+                       "As the packer that a room starts for much set-up: its start, in Unix ms");
   }
 
   Exit run(Context& context) const {
-    if (send_unsent) return send_all_unsent(context);
-    return run_for_room(context) ? Exit::kOk : Exit::kCouldNotRun;
+    if (pack_set_up) return pack_for_room(context, static_cast<int64_t>(*pack_set_up));
+    if (!send_unsent) return run_for_room(context) ? Exit::kOk : Exit::kCouldNotRun;
+    const Exit exit = send_all_unsent(context);
+    uplink::remove_unused_part_folders(folders_for_parts(context).rescue_folders);
+    return exit;
+  }
+
+  uplink::UplinkOptions folders_for_parts(Context& context) const {
+    if (folder.empty()) return cluster_options(context.settings());
+    return {.cache = protocol::uplinks_cache(context.settings().cache),
+            .rescue_folders = {std::filesystem::absolute(folder)}};
+  }
+
+  Exit pack_for_room(Context& context, int64_t started_unix_ms) const try {
+    auto room = shared_memory::SetUpReader::inherit();
+    give_way_to_steps();
+    reuse_buffers();
+    const uplink::UplinkOptions options = folders_for_parts(context);
+    uplink::RoomPacking(options.rescue_folders, options.cache).pack_set_up(room, started_unix_ms);
+    return Exit::kOk;
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kUnavailable) throw;
+    return Exit::kCouldNotRun;  // The room has given up, and says why itself.
   }
 
   Exit send_all_unsent(Context& context) const {
@@ -429,9 +450,13 @@ struct Uplink {
     uplink::UplinkOptions options = local ? local->options() : cluster_options(context.settings());
     options.machine = context.settings().machine;
 
+    uplink::RoomPacking packing(options.rescue_folders,
+                                local ? folders_for_parts(context).cache : options.cache);
+    if (const auto parts = spool_of(host, room).get(uplink::PartsOnDisk::kSpoolKey))
+      packing.keep(uplink::PartList::decode(*parts));
     uplink::Uplink uplink(local ? local->host() : host, std::move(options), room,
                           open_memory_file(host, room.spool_fd()),
-                          [&] { return load_build(room); });
+                          [&] { return packing.pack_start(room, shared_memory::kGameFd); });
     client_uploads::Listener listener(context.real(), room, uplink.clients(), context.settings());
     return context.run(serve(context.real(), room, uplink, listener));
   }

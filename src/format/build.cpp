@@ -5,6 +5,7 @@
 
 #include "base/limits.hpp"
 #include "format/compression.hpp"
+#include "format/cutter.hpp"
 #include "format/object.hpp"
 #include "game/elf/file.hpp"
 #include "game/runtime/layout.hpp"
@@ -71,27 +72,43 @@ bool is_wanted(const BuildPart& part, DebugInfo debug_info) {
 
 PackedBuild pack_build(BytesView library) {
   limits::check_bytes("the game's library", library.size(), limits::kBuildBytes);
-  const elf::File file{Bytes(library)};
+  std::vector<Object> parts;
+  MemoryPacker packer(parts);
+  const auto read = [&](uint64_t offset, size_t size) { return library.substr(offset, size); };
+  PackedBuild build = pack_build(Bytes(library), read, packer);
+  for (const Object& part : parts) build.objects.push_back(part.content());
+  return build;
+}
+
+PackedBuild pack_build(const SharedBytes& library, const ReadBuild& read, Packer& packer) {
+  limits::check_bytes("the game's library", library.size(), limits::kBuildBytes);
+  const elf::File file(library);
   const Range debug_info = debug_info_of(file);
 
   BuildManifest manifest;
   if (const elf::Section* revision = file.section(".tickrec.revision")) {
     manifest.revision = revision->data.substr(0, limits::kNameBytes);
   }
-  std::vector<Bytes> objects(1);
+  std::vector<size_t> numbers;
+  bool is_debug_info = false;
+  const auto add = [&](BytesView part) {
+    numbers.push_back(packer.add(part));
+    manifest.parts.push_back({.bytes = part.size(), .is_debug_info = is_debug_info});
+  };
+  Cutter cutter(kPartBytes, add);
+  const bool cuts_by_content = library.size() >= SharedBytes::kLargeBytes;
   uint64_t offset = 0;
   for (const uint64_t boundary : part_boundaries(file, debug_info)) {
-    while (offset < boundary) {
-      const BytesView raw = library.substr(offset, std::min(kPartBytes, boundary - offset));
-      manifest.parts.push_back(
-          {.object = object_id(objects.emplace_back(compress(raw))),
-           .bytes = raw.size(),
-           .is_debug_info = offset >= debug_info.begin && offset < debug_info.end});
-      offset += raw.size();
+    is_debug_info = offset >= debug_info.begin && offset < debug_info.end;
+    for (; offset < boundary; offset = std::min(offset + kPartBytes, boundary)) {
+      const BytesView bytes = read(offset, std::min(kPartBytes, boundary - offset));
+      cuts_by_content ? cutter.add(bytes) : add(bytes);
     }
+    cutter.end();
   }
-  objects.front() = encode(manifest);
-  return {object_id(objects.front()), manifest.revision, std::move(objects)};
+  for (size_t i = 0; i < numbers.size(); ++i) manifest.parts[i].object = packer.id_of(numbers[i]);
+  Bytes encoded = encode(manifest);
+  return {object_id(encoded), manifest.revision, {std::move(encoded)}};
 }
 
 Bytes without_debug_info(BytesView library) {
@@ -128,11 +145,13 @@ std::vector<ObjectId> build_objects(const BuildManifest& manifest, DebugInfo deb
   return {ids.begin(), ids.end()};
 }
 
-Bytes unpack_build(const BuildManifest& manifest, DebugInfo debug_info,
-                   const std::function<BytesView(const ObjectId&)>& object) {
+SharedBytes unpack_build(const BuildManifest& manifest, DebugInfo debug_info,
+                         const std::function<BytesView(const ObjectId&)>& object) {
   uint64_t total_bytes = 0;
   for (const BuildPart& part : manifest.parts) total_bytes += part.bytes;
-  Bytes library(total_bytes, '\0');
+  std::optional<SharedBytes::Writer> large;
+  if (total_bytes >= SharedBytes::kLargeBytes) large.emplace(total_bytes);
+  Bytes buffer(large ? kPartBytes : total_bytes, '\0');
   uint64_t offset = 0;
   for (const BuildPart& part : manifest.parts) {
     if (is_wanted(part, debug_info)) {
@@ -140,11 +159,12 @@ Bytes unpack_build(const BuildManifest& manifest, DebugInfo debug_info,
       if (const ObjectId found = object_id(stored); found != part.object) {
         fail(Cause::kDamaged, "the build is damaged: its part {} reads as {}", part.object, found);
       }
-      decompress_into(stored, {library.data() + offset, part.bytes});
+      decompress_into(stored, {buffer.data() + (large ? 0 : offset), part.bytes});
+      if (large) large->write(offset, {buffer.data(), part.bytes});
     }
     offset += part.bytes;
   }
-  return library;
+  return large ? std::move(*large).finish() : std::move(buffer);
 }
 
 }  // namespace tickrec::format

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <random>
 
 #include "base/files.hpp"
 #include "format/object.hpp"
@@ -24,8 +25,8 @@ struct StoredBuild {
   }
 
   Bytes unpack(DebugInfo debug_info) const {
-    return unpack_build(manifest, debug_info,
-                        [this](const ObjectId& id) { return BytesView(objects.at(id)); });
+    const auto content_of = [this](const ObjectId& id) { return BytesView(objects.at(id)); };
+    return Bytes(unpack_build(manifest, debug_info, content_of));
   }
 
   Bytes library;
@@ -59,6 +60,22 @@ TEST(Build, SharesALargeAssetWithOtherBuilds) {
   EXPECT_TRUE(std::ranges::any_of(first.manifest.parts, [&](const BuildPart& part) {
     return part.bytes == 20'001 && second.objects.contains(part.object);
   }));
+}
+
+TEST(Build, ALargeOneSharesItsPartsWithOneInWhichTheyHaveMoved) {
+  std::mt19937_64 random(SharedBytes::kLargeBytes);
+  Bytes library = StoredBuild("original").library;
+  const size_t end = library.size();
+  while (library.size() < SharedBytes::kLargeBytes) ByteWriter(library).fixed(random());
+  const PackedBuild first = pack_build(library), second = pack_build(library.insert(end, 100, 'x'));
+  std::map<ObjectId, BytesView> objects;
+  for (const Bytes& object : first.objects) objects[object_id(object)] = object;
+  const size_t before = objects.size();
+  for (const Bytes& object : second.objects) objects[object_id(object)] = object;
+  EXPECT_LE(objects.size() - before, before / 10);
+  EXPECT_TRUE(unpack_build(parse_build(second.id, second.objects.front()), DebugInfo::kWith,
+                           [&](const ObjectId& id) { return objects.at(id); })
+                  .view() == library);
 }
 
 TEST(Build, AWrongOrDamagedOneIsRefusedWithBothIds) {

@@ -19,11 +19,14 @@ inline void append_create_time(Bytes& readings, std::chrono::microseconds time) 
                             .version = static_cast<uint64_t>(time.count())});
 }
 
+inline bool is_create_time(const Reading& reading) {
+  return reading.kind == ReadingKind::kFact && reading.path == kCreateTimeSubject;
+}
+
 // For SessionInfo. Throws kDamaged.
 inline uint32_t create_us_in(BytesView readings) {
   for (const Reading& reading : unpack_readings(readings)) {
-    if (reading.kind == ReadingKind::kFact && reading.path == kCreateTimeSubject)
-      return std::clamp<uint64_t>(reading.version, 1, UINT32_MAX);
+    if (is_create_time(reading)) return std::clamp<uint64_t>(reading.version, 1, UINT32_MAX);
   }
   return 0;
 }

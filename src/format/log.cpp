@@ -21,6 +21,8 @@ constexpr Magic kMagic{'T', 'R', 'L', 1};
 constexpr Magic kMagicWithReadings{'T', 'R', 'L', 2};
 // The same bytes, with readings from which a reader of version 2 would give wrong answers.
 constexpr Magic kMagicWithNewerReadings{'T', 'R', 'L', 3};
+// Again the same, with files whose contents are apart from their paths.
+constexpr Magic kMagicWithContents{'T', 'R', 'L', 4};
 constexpr uint8_t kHasHash = 1;
 constexpr uint8_t kHasMessages = 2;
 
@@ -45,9 +47,10 @@ using LastSequences = std::unordered_map<uint32_t, uint32_t>;
 Magic magic_needed_for(BytesView readings) {
   Magic magic = kMagic;
   for (const Reading& reading : unpack_readings(readings)) {
+    if (reading.kind == ReadingKind::kContents) return kMagicWithContents;
     if (reading.kind == ReadingKind::kNewFeature && reading.number == kFeatureOfVersion3)
-      return kMagicWithNewerReadings;
-    if (reading.kind != ReadingKind::kClock) magic = kMagicWithReadings;
+      magic = kMagicWithNewerReadings;
+    if (reading.kind != ReadingKind::kClock) magic = std::max(magic, kMagicWithReadings);
   }
   return magic;
 }
@@ -175,9 +178,9 @@ std::vector<StepRecord> decode_run(BytesView run) {
   const auto magic = in.fixed<Magic>();
   if (!std::equal(kMagic.begin(), kMagic.end() - 1, magic.begin()))
     fail(Cause::kDamaged, "the object is not a log run");
-  if (magic < kMagic || magic > kMagicWithNewerReadings) {
+  if (magic < kMagic || magic > kMagicWithContents) {
     fail(Cause::kDamaged, "this log has format {}, and this tickrec reads {}; upgrade it",
-         int{magic.back()}, int{kMagicWithNewerReadings.back()});
+         int{magic.back()}, int{kMagicWithContents.back()});
   }
   const Step first(in.varint());
   const uint64_t count = in.varint();

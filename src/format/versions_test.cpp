@@ -15,7 +15,7 @@ auto asks_for_an_upgrade() { return testing::ThrowsMessage<Error>(testing::HasSu
 
 TEST(NewerFormat, OfALogCheckpointOrBuild) {
   const Bytes build = "tickrec build 2\n";
-  EXPECT_THAT([] { decode_run("TRL\x04 and so on"); }, asks_for_an_upgrade());
+  EXPECT_THAT([] { decode_run("TRL\x05 and so on"); }, asks_for_an_upgrade());
   EXPECT_THAT([] { decode_manifest("\x03 and so on"); }, asks_for_an_upgrade());
   EXPECT_THAT([&] { parse_build(object_id(build), build); }, asks_for_an_upgrade());
 }

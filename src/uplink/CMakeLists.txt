@@ -1,2 +1,2 @@
-tickrec_library(uplink FOLDERS holds splits
+tickrec_library(uplink FOLDERS holds packing splits
   LINKS tickrec_shared_memory tickrec_protocol TEST_LINKS tickrec_simulation)

@@ -14,7 +14,7 @@ constexpr std::string_view kBeforeAddress = "[0x";
 constexpr std::string_view kAfterAddress = "] ";
 constexpr size_t kLongestName = 200;  // Templates' can run to pages.
 
-Bytes library_of(const History& history, const BuildId& build) {
+SharedBytes library_of(const History& history, const BuildId& build) {
   Bytes content;
   const auto object = [&](const ObjectId& id) -> BytesView {
     return content = history.read(id).value_or("");

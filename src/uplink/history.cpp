@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/step_set.hpp"
+#include "uplink/parts_on_disk.hpp"
 #include "uplink/spooled.pb.h"
 
 namespace tickrec::uplink {
@@ -23,7 +24,8 @@ Bytes piece_key(uint64_t number) { return fmt::format("{}{:020}", kPiecePrefix, 
 
 uint64_t Entry::charged_bytes() const { return std::max(kLeastObjectBytes, piece.bytes()); }
 
-History::History(os::Loop& loop, Spool& spool) : loop_(loop), spool_(spool), grew_(loop) {
+History::History(os::Loop& loop, Spool& spool, const PartsOnDisk* on_disk)
+    : loop_(loop), spool_(spool), on_disk_(on_disk), grew_(loop) {
   for (const Bytes& key : spool_.keys(kPiecePrefix)) {
     const auto saved = format::parse<SpooledPiece>(spool_.get(key).value(), "a spooled piece");
     next_number_ = std::stoull(key.substr(kPiecePrefix.size()));
@@ -80,6 +82,10 @@ void History::forget_hangs() {
   for (const Bytes& key : spool_.keys(kHangPrefix)) spool_.erase(key);
 }
 
+bool History::is_on_disk(const ObjectId& id) const {
+  return on_disk_ != nullptr && on_disk_->has(id);
+}
+
 void History::put(const format::Object& object) {
   if (!needs(object.id())) spool_.put(object_key(object.id().view()), object.content());
 }
@@ -100,7 +106,9 @@ Entry& History::insert(Entry entry, bool resident) {
   for (const Bytes& id : entry.piece.objects()) {
     ObjectUse& use = objects_[ObjectId(id)];
     if (use.pieces++ > 0) continue;
-    use.bytes = std::max(kLeastObjectBytes, spool_.size_of(object_key(id)).value());
+    use.bytes = std::max(kLeastObjectBytes, is_on_disk(ObjectId(id))
+                                                ? on_disk_->size_of(ObjectId(id))
+                                                : spool_.size_of(object_key(id)).value());
     use.kind = entry.kind();
     bytes_[use.kind] += use.bytes;
   }
@@ -229,10 +237,12 @@ Step History::start_for(Step step) {
 std::optional<Bytes> History::read(const ObjectId& id) const {
   if (const auto lent = lent_.find(id); lent != lent_.end() && !lent->second.expired())
     return lent->second.lock()->content();
+  if (is_on_disk(id)) return on_disk_->read(id);
   return spool_.get(needs(id) ? object_key(id.view()) : hang_key(id.view()));
 }
 
 std::function<Bytes()> History::reader(const ObjectId& id) const {
+  if (is_on_disk(id)) return [this, id] { return on_disk_->read(id).value_or(""); };
   return spool_.reader(object_key(id.view()));
 }
 

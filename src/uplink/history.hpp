@@ -14,6 +14,8 @@
 
 namespace tickrec::uplink {
 
+class PartsOnDisk;
+
 using Kind = format::Piece::Kind;
 
 // One piece of the session, as its uplink knows it.
@@ -56,9 +58,10 @@ class History {
  public:
   using Entries = std::map<uint64_t, Entry>;
 
-  History(os::Loop& loop, Spool& spool);
+  History(os::Loop& loop, Spool& spool, const PartsOnDisk* on_disk = nullptr);
 
-  // Objects that do not come with the piece must be those of a resident one, or be staged.
+  // Objects that do not come with the piece must be those of a resident one, be staged, or be on
+  // the disk.
   Entry& add(const format::Packed& packed, bool essential = false,
              std::vector<UploadId> uploads = {});
   // Keeps an object for a piece that is still being made, until it has been unstaged as often.
@@ -121,12 +124,14 @@ class History {
   Entry& insert(Entry entry, bool resident);
   void save(const Entry& entry, bool resident);
   bool needs(const ObjectId& id) const { return objects_.contains(id) || staged_.contains(id); }
+  bool is_on_disk(const ObjectId& id) const;
   void put(const format::Object& object);
   void erase_unless_needed(const ObjectId& id);
   void drop_objects(const format::Piece& piece);
 
   os::Loop& loop_;
   Spool& spool_;
+  const PartsOnDisk* const on_disk_;
   Entries resident_;
   Entries remembered_;
   uint64_t next_number_ = 0;

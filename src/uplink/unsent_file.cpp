@@ -6,6 +6,7 @@
 
 #include "uplink/attempts.hpp"
 #include "uplink/ended_room.hpp"
+#include "uplink/parts_on_disk.hpp"
 
 namespace tickrec::uplink {
 namespace {
@@ -18,6 +19,8 @@ constexpr std::string_view kMagic = "tickrec unsent ";
 // Versions 1 and 2 have the same layout. Their readers would not show the session's key, so they
 // get no new file.
 constexpr char kVersion = '3';
+// And this one, whose readers look for parts on the disk. Only a session that has any gets it.
+constexpr char kVersionWithParts = '4';
 constexpr char kOldestVersion = '1';
 static_assert(boost::pfr::tuple_size_v<SessionStart> == 12 &&
               boost::pfr::tuple_size_v<shared_memory::Answer> == 5);
@@ -49,7 +52,7 @@ class RecordReader {
  public:
   explicit RecordReader(os::File& file) : file_(file), size_(file.size()) {
     if (take(kMagic.size()) != kMagic) fail(Cause::kDamaged, "it is not an unsent session");
-    if (const char version = take(1)[0]; version < kOldestVersion || version > kVersion)
+    if (const char version = take(1)[0]; version < kOldestVersion || version > kVersionWithParts)
       fail(Cause::kInvalid, "only the tickrec that wrote it can send it");
   }
 
@@ -110,7 +113,8 @@ void write_unsent_file(const LiveSession& session, os::File& file) {
     append(start.append(key));
     append(value);
   };
-  append(Bytes(kMagic) + kVersion);
+  append(Bytes(kMagic) +
+         (session.spool.size_of(PartsOnDisk::kSpoolKey) ? kVersionWithParts : kVersion));
   append_record("", summary_of(session));
   for (const Bytes& key : keys_of(session)) append_record(key, session.spool.get(key).value_or(""));
 }

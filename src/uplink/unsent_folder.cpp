@@ -6,6 +6,7 @@
 #include "base/log.hpp"
 #include "base/text.hpp"
 #include "sdk/shared_memory/rescue_log.hpp"
+#include "uplink/parts_on_disk.hpp"
 #include "uplink/rescue_files.hpp"
 #include "uplink/unsent_file.hpp"
 
@@ -89,6 +90,8 @@ os::Task<UnsentFolder::Copy> UnsentFolder::keep_in(os::Path folder, const LiveSe
   note_in_index(folder);
   co_await copy.file->sync();
   co_await disk_.sync_folder(folder);
+  const PartsOnDisk parts(session);
+  co_await parts.sync();
   co_return copy;
 }
 

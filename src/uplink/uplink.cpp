@@ -1,6 +1,7 @@
 #include "uplink/uplink.hpp"
 
 #include <cstdlib>
+#include <set>
 
 #include "base/log.hpp"
 #include "format/create_time.hpp"
@@ -11,6 +12,7 @@
 #include "uplink/crowd_watch.hpp"
 #include "uplink/disk_watch.hpp"
 #include "uplink/marker.hpp"
+#include "uplink/parts_on_disk.hpp"
 #include "uplink/presence.hpp"
 #include "uplink/rescue_keeper.hpp"
 #include "uplink/retention.hpp"
@@ -31,8 +33,8 @@ constexpr os::Duration kTrimInterval = 1s;
 constexpr os::Duration kEndingPollInterval = 5ms;
 // A sender that hears nothing for this long may have the addresses of a cluster that has moved.
 constexpr os::Duration kSendersPatience = 15s;
-// A session's description goes with every message about it.
-constexpr size_t kReadingBytesInSession = 1024;
+constexpr std::string_view kLostPart =
+    "a part of the session's build or files has been removed from the unsent folder, or damaged";
 constexpr std::string_view kSessionKey = "session";
 
 bool has_ended(const shared_memory::RoomState& state) {
@@ -61,14 +63,24 @@ format::SessionInfo describe(const shared_memory::SessionStart& start,
   return info;
 }
 
+void name_parts(format::Piece& piece, const std::vector<Part>& parts) {
+  std::set<Bytes> named(piece.objects().begin(), piece.objects().end());
+  for (const Part& part : parts) {
+    if (!named.insert(part.id.bytes()).second) continue;
+    piece.add_objects(part.id.bytes());
+    piece.set_bytes(piece.bytes() + part.bytes);
+  }
+}
+
 // The build is read once a session: the file may be rebuilt while the room runs.
-LiveSession& open(LiveSession& session, History& history,
-                  const std::function<format::PackedBuild()>& load_build) {
+LiveSession& open(LiveSession& session, History& history, PartsOnDisk& on_disk,
+                  const std::function<PackedStart()>& load_build) {
   if (const std::optional<Bytes> saved = session.spool.get(kSessionKey)) {
     session.info = format::parse<format::SessionInfo>(*saved, "the spooled session");
     return session;
   }
-  format::PackedBuild build = load_build();
+  PackedStart start = load_build();
+  format::PackedBuild& build = start.build;
   session.info = describe(session.room.start(), build, session.options.machine);
   session.info.set_recorded_to(session.options.cluster);
   std::vector<format::Object> objects;
@@ -80,9 +92,13 @@ LiveSession& open(LiveSession& session, History& history,
   // Every mark holds the build, and a patch needs these to open the room again.
   std::vector<format::Object> files;
   session.info.set_set_up_readings(
-      format::store_readings(session.room.set_up_readings(), kReadingBytesInSession, files));
-  session.info.set_create_us(format::create_us_in(session.room.set_up_readings()));
+      start.set_up_readings ? *start.set_up_readings
+                            : format::store_readings(session.room.set_up_readings(),
+                                                     format::kReadingBytesInSession, files));
+  session.info.set_create_us(format::create_us_in(session.info.set_up_readings()));
   format::add_objects(packed, std::move(files));
+  name_parts(packed.piece, start.on_disk.parts);
+  on_disk.set(session.spool, start.on_disk);
   history.add(packed);
   session.spool.put(kSessionKey, session.info.SerializeAsString());
   return session;
@@ -94,10 +110,10 @@ LiveSession& open(LiveSession& session, History& history,
 class Uplink::Parts {
  public:
   Parts(os::Host& host, UplinkOptions options, shared_memory::RoomFeed& room,
-        std::shared_ptr<os::File> spool, const std::function<format::PackedBuild()>& load_build)
+        std::shared_ptr<os::File> spool, const std::function<PackedStart()>& load_build)
       : session_{host, options, room, Spool(std::move(spool), options.spool_slots)},
-        history_(host.loop, session_.spool),
-        reporter_(open(session_, history_, load_build), history_) {
+        history_(host.loop, session_.spool, &on_disk_),
+        reporter_(open(session_, history_, on_disk_, load_build), history_) {
     if (const Entry* build = history_.latest(format::Piece::BUILD, session_.first_step()))
       object_sender_.let_keys_be_made({build->piece.bytes(), options.time_per_sent_byte});
     first_packing_.emplace(session_, history_, object_sender_);
@@ -163,6 +179,7 @@ class Uplink::Parts {
       const bool is_refused = is_idle && !refusal().empty() && (is_drained || was_denied());
       if (is_refused && !unsent_.has_only_copy()) break;
       const bool is_sender = session_.options.is_from_unsent_file;
+      if (has_lost_part_ && unsent_.has_copy_of_end()) break;
       if (is_sender && !was_answered() && session_.now() >= start + kSendersPatience) break;
       co_await os::sleep(session_.loop(), pause);
       pause = std::min(kPollInterval, pause + kEndingPollInterval);
@@ -179,6 +196,7 @@ class Uplink::Parts {
     return unsent_.keep();
   }
   std::string refusal() const {
+    if (has_lost_part_ && unsent_.has_copy_of_end()) return std::string(kLostPart);
     if (!marker_.put_off().empty()) return "a mark was refused: " + marker_.put_off().front().text;
     const bool is_denied = unsent_.has_copy_of_end() && pool_.denial();
     return is_denied ? pool_.denial()->what() : "";
@@ -242,10 +260,16 @@ class Uplink::Parts {
       contents.at(std::ranges::find(ids, object.id()) - ids.begin()) = object.content();
     };
     co_await fetcher.fetch(std::move(elsewhere), take);
+    for (size_t i = 0; i < ids.size(); ++i) {
+      if (!contents[i].empty() || !on_disk_.has(ids[i])) continue;
+      has_lost_part_ = true;
+      throw Error(Cause::kUnavailable, std::string(kLostPart));
+    }
     co_return contents;
   }
 
   LiveSession session_;
+  PartsOnDisk on_disk_{session_};
   History history_;
   Reporter reporter_;
   RescueKeeper rescue_{session_, history_};
@@ -268,13 +292,13 @@ class Uplink::Parts {
   std::optional<FirstPacking> first_packing_;
   bool has_backlog_ = false;
   bool is_stopping_ = false;
+  bool has_lost_part_ = false;  // That a recorder lacks too.
   os::Signal backlog_found_{session_.loop()};
   os::Scope task_{session_.loop()};
 };
 
 Uplink::Uplink(os::Host& host, UplinkOptions options, shared_memory::RoomFeed& room,
-               std::shared_ptr<os::File> spool,
-               const std::function<format::PackedBuild()>& load_build)
+               std::shared_ptr<os::File> spool, const std::function<PackedStart()>& load_build)
     : parts_(
           std::make_unique<Parts>(host, std::move(options), room, std::move(spool), load_build)) {}
 

@@ -8,6 +8,7 @@
 #include "sdk/shared_memory/room_feed.hpp"
 #include "uplink/client_sink.hpp"
 #include "uplink/options.hpp"
+#include "uplink/packing/parts.hpp"
 
 namespace tickrec::uplink {
 
@@ -18,7 +19,7 @@ class Uplink {
   // `spool` is empty for a session's first uplink, and need never be synced. `load_build` is called
   // only if the spool has no build yet.
   Uplink(os::Host& host, UplinkOptions options, shared_memory::RoomFeed& room,
-         std::shared_ptr<os::File> spool, const std::function<format::PackedBuild()>& load_build);
+         std::shared_ptr<os::File> spool, const std::function<PackedStart()>& load_build);
   ~Uplink();
 
   // A new room may step once this has ended. Its recorders are found and sent the build meanwhile.

@@ -167,10 +167,15 @@ os::Task<> WorldMaker::make(World& world, const MakeChunks& request) {
   ids = format::build_objects(build, format::DebugInfo::kWithout);
   std::ranges::copy(format::objects_of_readings(session.set_up_readings()),
                     std::back_inserter(ids));
-  const std::vector<format::Object> objects = co_await fetcher.fetch_all(ids);
+  std::vector<format::Object> objects = co_await fetcher.fetch_all(ids);
   const auto content_of = [&](const ObjectId& id) -> BytesView {
-    return objects.at(std::ranges::find(ids, id) - ids.begin()).content();
+    return std::ranges::find(objects, id, &format::Object::id)->content();
   };
+  ids = format::further_objects_of_readings(session.set_up_readings(), content_of);
+  if (!ids.empty()) {
+    const std::vector<format::Object> files = co_await fetcher.fetch_all(ids);
+    objects.insert(objects.end(), files.begin(), files.end());
+  }
 
   const std::shared_ptr<rerun::WorldFile> file = take_file(session.world_bytes());
   const std::function<void()> create = [&] {
@@ -178,8 +183,8 @@ os::Task<> WorldMaker::make(World& world, const MakeChunks& request) {
     library.set_value(format::unpack_build(build, format::DebugInfo::kWithout, content_of));
     std::future<SharedBytes> unpacked = library.get_future();
     try {
-      rerun::create_step_0(session, format::load_readings(session.set_up_readings(), content_of),
-                           unpacked, file);
+      const rerun::SetUp set_up(session.set_up_readings(), content_of);
+      rerun::create_step_0(session, set_up.readings(), unpacked, file);
     } catch (const rerun::GameDidNotStart& error) {
       world.failure = error.what();
       return;

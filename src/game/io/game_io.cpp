@@ -33,19 +33,17 @@ GameIo::~GameIo() = default;
 
 void GameIo::log_to(Log log) { sources_->state.log.send_to(std::move(log)); }
 
-void GameIo::log_to(Bytes& readings, size_t most_bytes) {
-  log_to(ReadingLog::sink_to(readings, most_bytes));
-}
+void GameIo::log_to(Bytes& readings) { log_to(ReadingLog::sink_to(readings)); }
 
 void GameIo::begin_live(ClockTimes now) {
   sources_->current = &sources_->live;
   sources_->live.begin_step(now);
 }
 
-void GameIo::begin_recorded(Bytes readings) {
+void GameIo::begin_recorded(Bytes readings, SharedBytes more_readings) {
   sources_->current->settle_runs();
   sources_->current = sources_->for_readings;
-  sources_->for_readings->begin_step(std::move(readings));
+  sources_->for_readings->begin_step(std::move(readings), std::move(more_readings));
 }
 
 std::string GameIo::take_over_from(const std::vector<std::string>& folders,

@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/readings.hpp"
+#include "base/shared_bytes.hpp"
 #include "game/io/input_use.hpp"
 #include "game/io/reading_log.hpp"
 #include "game/runtime/exchange.hpp"
@@ -46,11 +47,10 @@ class GameIo {
   ~GameIo();
 
   void log_to(Log log);
-  // Once it would pass `most_bytes`, the rest are left out.
-  void log_to(Bytes& readings, size_t most_bytes = SIZE_MAX);
+  void log_to(Bytes& readings);
   // One of these two comes before each step, and before Game::world_bytes().
   void begin_live(ClockTimes now);
-  void begin_recorded(Bytes readings);
+  void begin_recorded(Bytes readings, SharedBytes more_readings = {});
   // For a room that takes over, before the game resumes: see FormerFolders. `readings` are those of
   // the world's step, and the recorded session's start folders.
   std::string take_over_from(const std::vector<std::string>& folders, const std::string& launch,

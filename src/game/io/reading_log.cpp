@@ -2,8 +2,6 @@
 
 #include <sched.h>
 
-#include <memory>
-
 #include "game/runtime/exchange.hpp"
 
 namespace tickrec::game {
@@ -15,21 +13,12 @@ constexpr size_t kShortReadingBytes = 64;
 
 }  // namespace
 
-ReadingLog::Sink ReadingLog::sink_to(Bytes& readings, size_t most_bytes) {
-  const auto is_full = std::make_shared<bool>(false);
-  return {.append =
-              [&readings, most_bytes, is_full](BytesView more) {
-                *is_full = *is_full || more.size() > most_bytes - readings.size();
-                if (!*is_full) readings.append(more);
-              },
-          .take_back =
-              [&readings, is_full](size_t bytes) {
-                if (!*is_full) readings.resize(readings.size() - bytes);
-              },
+ReadingLog::Sink ReadingLog::sink_to(Bytes& readings) {
+  return {.append = [&readings](BytesView more) { readings.append(more); },
+          .take_back = [&readings](size_t bytes) { readings.resize(readings.size() - bytes); },
           .recall =
-              [&readings, is_full](size_t distance, size_t size) {
-                return *is_full ? std::nullopt
-                                : std::optional(readings.substr(readings.size() - distance, size));
+              [&readings](size_t distance, size_t size) {
+                return std::optional(readings.substr(readings.size() - distance, size));
               }};
 }
 

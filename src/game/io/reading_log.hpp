@@ -18,8 +18,7 @@ class ReadingLog {
     // Gives `size` bytes of this step's, from `distance` before their end. Nothing if it lost them.
     std::function<std::optional<Bytes>(size_t distance, size_t size)> recall;
   };
-  // Once `readings` would pass `most_bytes`, the rest are left out.
-  static Sink sink_to(Bytes& readings, size_t most_bytes);
+  static Sink sink_to(Bytes& readings);
 
   // Held while a call is answered. It keeps a signal's handler from the log, waits for one that
   // another thread is in, and takes back what any has logged.

@@ -23,14 +23,16 @@ std::string describe(const IoQuestion& question, bool was_changed) {
 
 }  // namespace
 
-void RecordedIo::begin_step(Bytes readings) {
+void RecordedIo::begin_step(Bytes readings, SharedBytes more_readings) {
   forget_step();
   live_changes_.clear();
   recalled_.clear();
   lent_.clear();
   passed_breakpoints_.reset();
   recorded_ = std::move(readings);
-  const std::vector<Reading> unpacked = unpack_readings(recorded_);
+  more_recorded_ = std::move(more_readings);
+  std::vector<Reading> unpacked = unpack_readings(recorded_);
+  std::ranges::copy(unpack_readings(more_recorded_), std::back_inserter(unpacked));
   if (state.held_files) state.held_files->note_readings(unpacked);
   for (const Reading& reading : unpacked) {
     if (reading.kind == ReadingKind::kClock) {
@@ -99,6 +101,7 @@ void RecordedIo::end_step() {
   forget_step();
   passed_breakpoints_.reset();
   Bytes().swap(recorded_);
+  more_recorded_ = {};
 }
 
 bool RecordedIo::is_as_in_room(const char* path) const { return !state.changes.has_departed(path); }

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "base/shared_bytes.hpp"
 #include "game/io/breakpoints.hpp"
 #include "game/io/game_io.hpp"
 #include "game/io/io_source.hpp"
@@ -14,7 +15,7 @@ class RecordedIo : public IoSource {
   using IoSource::IoSource;
 
   // Throws kDamaged.
-  void begin_step(Bytes readings);
+  void begin_step(Bytes readings, SharedBytes more_readings);
   int64_t answer(const CallRule& rule, const IoCall& call) override;
   void end_step() override;
   // These three are as GameIo's.
@@ -52,6 +53,7 @@ class RecordedIo : public IoSource {
   Bytes console_before_, console_after_;  // As this step would have logged them.
   std::set<std::string> made_unlogged_;
   Bytes recorded_;
+  SharedBytes more_recorded_;
   std::map<Asker, Bytes> first_answers_, asked_again_;
   std::map<std::pair<Asker, BytesView>, std::vector<Reading>> first_by_path_;
   Asker asker_ = kStepAsker;

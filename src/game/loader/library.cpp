@@ -39,9 +39,8 @@ elf::File read_library(const std::filesystem::path& path) {
   std::error_code missing;
   const uint64_t size = std::filesystem::file_size(path, missing);
   if (!missing) limits::check_bytes("the game's library", size, limits::kBuildBytes);
-  // A re-run's file has no name by which it could be written over.
-  const bool is_mapped = !missing && size >= SharedBytes::kLargeBytes &&
-                         std::filesystem::hard_link_count(path, missing) == 0;
+  // Most of a large one is never looked at. It is mapped only while the dynamic loader maps it too.
+  const bool is_mapped = !missing && size >= SharedBytes::kLargeBytes;
   return about(path, [&] {
     if (!is_mapped) return elf::File(read_file(path));
     return elf::File(SharedBytes::map({open(path.c_str(), O_RDONLY | O_CLOEXEC), "open the game"}));

@@ -45,8 +45,8 @@ GameProcess::GameProcess(const types::Program& program, Setting setting, os::Dur
 
 void GameProcess::create(uint64_t seed, BytesView config, Readings readings) {
   Order order;
-  give(readings, order);
   order.set_kind(Order::MEASURE);
+  give(readings, order);
   order.set_seed(seed);
   order.set_config(Bytes(config));
   player_.send(order);
@@ -72,7 +72,7 @@ void GameProcess::start(const Order& order) {
 void GameProcess::give(Readings readings, Order& order) {
   readings_ = readings.value_or("");
   order.set_reads_machine(!readings);
-  player_.send_readings(readings_);
+  order.kind() == Order::STEP ? player_.send_readings(readings_) : player_.send_set_up(readings_);
 }
 
 void GameProcess::take(const rerun::Answer& answer) {
@@ -86,8 +86,8 @@ void GameProcess::take(const rerun::Answer& answer) {
 
 void GameProcess::step(Step step, BytesView actions, Readings readings, bool then_draw) {
   Order order;
-  give(readings, order);
   order.set_kind(Order::STEP);
+  give(readings, order);
   order.set_step(step.number());
   order.set_actions(Bytes(actions));
   order.set_with_hash(true);

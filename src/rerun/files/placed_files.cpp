@@ -24,7 +24,7 @@ constexpr int64_t kLaterNs = 1'000'000'000;
 
 // Gives the first step whose readings it has seen, besides set-up's.
 Step read_log(Recording& recording, Step last, RoomFiles& room) {
-  room.note(Step(0), recording.set_up_readings());
+  for (const BytesView readings : recording.set_up().whole()) room.note(Step(0), readings);
   const StepRange kept = recording.runnable_end_of({Step(0), last});
   LogCursor log(recording, recording.plan(kept));
   for (Step step = std::max(kept.first, Step(1)); step <= last; ++step) {

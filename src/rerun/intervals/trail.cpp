@@ -5,8 +5,8 @@
 #include "base/files.hpp"
 #include "base/limits.hpp"
 #include "base/log.hpp"
+#include "base/trim_folder.hpp"
 #include "format/compression.hpp"
-#include "rerun/source/object_cache.hpp"
 #include "sdk/capture/hasher.hpp"
 
 namespace tickrec::rerun {

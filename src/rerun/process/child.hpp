@@ -15,6 +15,7 @@ enum ChildFd : int {
   // is whole, a byte tells it to answer with neither world nor hash, whatever it was ordered.
   kSignalFd,
   kThreadsFd,  // See thread_limit.hpp. Only in the sandbox.
+  kRunsFd,     // SetUp::large_runs_of(), if the set-up has any.
 };
 
 // Carries out orders (player.proto) until the channel closes. Given a memory limit, it first enters

@@ -191,7 +191,7 @@ Snapshot convert_world(const Snapshot& recorded, const std::vector<std::string>&
   file.write(0, world);
   file.write(world.size(), recorded.library);
   player.load(*occasion.trial.patched);
-  player.send_readings(occasion.recording.set_up_readings());  // For its constructors.
+  player.send_set_up(occasion.recording.set_up_readings());  // For its constructors.
   player.send(order);
   const Answer answer = player.receive("while its world was converted");
   for (const std::string& note : answer.notes()) notes.push_back(printable(note));

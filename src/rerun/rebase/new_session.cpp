@@ -31,13 +31,20 @@ Packed pack_checkpoint(const Snapshot& snapshot) {
 }
 
 std::vector<format::Object> files_read_in_set_up(Recording& recording) {
-  std::vector<protocol::Wanted> wanted;
-  for (const ObjectId& id : format::objects_of_readings(recording.session().set_up_readings()))
-    wanted.push_back({id, limits::kObjectBytes / 2});
   std::vector<format::Object> files;
-  recording.fetch_all(
-      std::move(wanted), [&](format::Object file) { files.push_back(std::move(file)); },
-      "the files that the room read");
+  const auto fetch = [&](const std::vector<ObjectId>& ids) {
+    std::vector<protocol::Wanted> wanted;
+    for (const ObjectId& id : std::set(ids.begin(), ids.end()))
+      wanted.push_back({id, limits::kObjectBytes / 2});
+    recording.fetch_all(
+        std::move(wanted), [&](format::Object file) { files.push_back(std::move(file)); },
+        "the files that the room read");
+  };
+  const Bytes& stored = recording.session().set_up_readings();
+  fetch(format::objects_of_readings(stored));
+  fetch(format::further_objects_of_readings(stored, [&](const ObjectId& id) -> BytesView {
+    return std::ranges::find(files, id, &format::Object::id)->content();
+  }));
   return files;
 }
 

@@ -41,7 +41,9 @@ std::shared_ptr<const Bytes> find_first_answers(Recording& recording,
   const auto keep = [&](format::Object object) { objects.emplace(object.id(), object); };
   recording.fetch_all(std::move(wanted), keep, "the files that the room read");
 
-  Bytes history = format::history_of_set_up(recording.set_up_readings());
+  Bytes set_up;
+  for (const BytesView readings : recording.set_up().whole()) set_up += readings;
+  Bytes history = format::history_of_set_up(set_up);
   const auto content_of = [&](const ObjectId& id) { return objects.at(id).content(); };
   for (const format::Piece& piece : pieces) {
     history += format::unpack_first_answers(piece, content_of);

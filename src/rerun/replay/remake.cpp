@@ -30,7 +30,7 @@ void create_step_0(const format::SessionInfo& session, BytesView readings,
     file->find_memory();
   }
   maker.load(library.get());
-  maker.send_readings(readings);
+  maker.send_set_up(readings);
   Order order;
   order.set_kind(Order::MEASURE);
   order.set_seed(session.seed());

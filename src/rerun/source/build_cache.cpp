@@ -6,7 +6,7 @@
 
 #include "base/files.hpp"
 #include "base/log.hpp"
-#include "rerun/source/object_cache.hpp"
+#include "base/trim_folder.hpp"
 #include "state/types/type_store.hpp"
 
 namespace tickrec::rerun {

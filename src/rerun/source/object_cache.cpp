@@ -9,6 +9,7 @@
 #include "base/files.hpp"
 #include "base/limits.hpp"
 #include "base/log.hpp"
+#include "base/trim_folder.hpp"
 
 namespace tickrec::rerun {
 
@@ -49,20 +50,6 @@ void ObjectCache::keep(const format::Object& object) const {
       trim_folder(folder_, bytes_);
   } catch (const std::runtime_error& error) {
     log::debug("object not cached", "error", error.what());
-  }
-}
-
-void trim_folder(const fs::path& folder, uint64_t bytes) {
-  std::error_code gone;  // Another process may be trimming too.
-  std::multimap<fs::file_time_type, fs::directory_entry, std::greater<>> newest_first;
-  for (const auto& file : fs::directory_iterator(folder)) {
-    newest_first.emplace(file.last_write_time(gone), file);
-  }
-  uint64_t total = 0;
-  for (const auto& [time, file] : newest_first) {
-    const uint64_t size = file.file_size(gone);
-    total += gone ? 0 : size;
-    if (total > bytes) fs::remove(file, gone);
   }
 }
 

@@ -24,7 +24,4 @@ class ObjectCache {
   uint64_t bytes_;
 };
 
-// Removes the files that were written or used longest ago, until the rest have at most `bytes`.
-void trim_folder(const std::filesystem::path& folder, uint64_t bytes);
-
 }  // namespace tickrec::rerun

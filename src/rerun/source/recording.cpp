@@ -152,23 +152,51 @@ StepRange Recording::steps(const StepChoice& choice) {
   return steps;
 }
 
-void Recording::load_readings(Bytes& readings) {
-  std::map<ObjectId, format::Object> objects;
-  std::vector<protocol::Wanted> wanted;
-  for (const ObjectId& id : format::objects_of_readings(readings))
-    wanted.push_back({id, limits::kObjectBytes / 2});
-  if (wanted.empty()) return;
-  const auto keep = [&](format::Object object) { objects.emplace(object.id(), object); };
-  fetch_all(std::move(wanted), keep, "the files that the room read");
-  readings = format::load_readings(
-      readings, [&](const ObjectId& id) -> BytesView { return objects.at(id).content(); });
+// A level may have gigabytes, so its parts are fetched some at a time, and dropped once they are
+// read.
+void Recording::with_objects_of(BytesView readings,
+                                const std::function<void(const format::ContentOf&)>& use) {
+  constexpr ptrdiff_t kPartsAtOnce = 64;
+  const std::vector<ObjectId> first = format::objects_of_readings(readings);
+  using Objects = std::map<ObjectId, format::Object>;
+  const auto fetch_into = [this](Objects& objects, std::span<const ObjectId> ids) {
+    std::vector<protocol::Wanted> wanted;
+    for (const ObjectId& id : std::set(ids.begin(), ids.end())) {
+      if (!objects.contains(id)) wanted.push_back({id, limits::kObjectBytes / 2});
+    }
+    const auto keep = [&](format::Object object) { objects.emplace(object.id(), object); };
+    if (!wanted.empty()) fetch_all(std::move(wanted), keep, "the files that the room read");
+  };
+  Objects named, unread;
+  fetch_into(named, first);
+  std::vector<ObjectId> parts;
+  std::optional<format::Object> last;
+  const format::ContentOf content_of = [&](const ObjectId& id) -> BytesView {
+    if (named.contains(id)) return named.at(id).content();
+    if (!unread.contains(id)) {
+      const auto from = std::ranges::find(parts, id);
+      fetch_into(unread, {from, from + std::min(kPartsAtOnce, parts.end() - from)});
+    }
+    return last.emplace(std::move(unread.extract(id).mapped())).content();
+  };
+  parts = format::further_objects_of_readings(readings, content_of);
+  use(content_of);
 }
 
-const Bytes& Recording::set_up_readings() {
-  if (set_up_readings_) return *set_up_readings_;
-  Bytes readings = session_.set_up_readings();
-  load_readings(readings);
-  return set_up_readings_.emplace(std::move(readings));
+void Recording::load_readings(Bytes& readings) {
+  if (format::objects_of_readings(readings).empty()) return;
+  with_objects_of(readings, [&](const format::ContentOf& content_of) {
+    readings = format::load_readings(readings, content_of);
+  });
+}
+
+const SetUp& Recording::set_up() {
+  if (!set_up_) {
+    with_objects_of(session_.set_up_readings(), [this](const format::ContentOf& content_of) {
+      set_up_.emplace(session_.set_up_readings(), content_of);
+    });
+  }
+  return set_up_.value();
 }
 
 format::Object Recording::fullest_twin_of(format::Object run) {

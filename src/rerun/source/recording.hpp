@@ -8,6 +8,7 @@
 #include "format/window.hpp"
 #include "protocol/fetcher.hpp"
 #include "rerun/source/gaps.hpp"
+#include "rerun/source/set_up.hpp"
 
 namespace tickrec::rerun {
 
@@ -122,7 +123,8 @@ class Recording {
 
   // Puts in the readings for which the names of objects stand. Throws as fetch_all() does.
   void load_readings(Bytes& readings);
-  const Bytes& set_up_readings();
+  const SetUp& set_up();
+  const Bytes& set_up_readings() { return set_up().readings(); }
   // True if a new mark's hold announced the piece, none keeps it yet, and no fetch has missed it.
   bool is_on_its_way(const format::Piece& piece) const;
   // A hold announced it, and none keeps it, so it may never have arrived.
@@ -159,6 +161,8 @@ class Recording {
   bool settled_ = false;            // The mark is too old for a shortcut to be still on its way.
 
  private:
+  void with_objects_of(BytesView readings,
+                       const std::function<void(const format::ContentOf&)>& use);
   std::optional<Step> newest_logged_step() const;
   StepRange last_stretch();
   const std::optional<StepRecord>& unfinished_step();
@@ -172,7 +176,7 @@ class Recording {
   std::vector<StepRange> looked_for_;
   std::vector<ObjectId> unfetchable_;
   std::optional<StepRecord> unfinished_;
-  std::optional<Bytes> set_up_readings_;
+  std::optional<SetUp> set_up_;
   bool has_read_last_step_ = false;
   bool has_waited_ = false;
   bool has_awaited_splits_ = false;

@@ -4,8 +4,8 @@
 
 #include "base/files.hpp"
 #include "base/log.hpp"
+#include "base/trim_folder.hpp"
 #include "format/compression.hpp"
-#include "rerun/source/object_cache.hpp"
 
 namespace tickrec::rerun {
 namespace {

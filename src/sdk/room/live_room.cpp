@@ -130,24 +130,27 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
   opened_ = {start.started_unix_ms * 1000,
              static_cast<int64_t>(start.first_step.number() * 1'000'000 / start.steps_per_second)};
   if (resume_) opened_.age_us = resume_->age_us().value_or(opened_.age_us);
-  append_reading(recording.set_up_readings,
-                 {.kind = ReadingKind::kAllowedImports,
-                  .answer = text_of(std::getenv("TICKREC_ALLOW_IMPORTS"))});
-  note_start_folders(recording.set_up_readings);
+  Bytes first_readings;
+  append_reading(first_readings, {.kind = ReadingKind::kAllowedImports,
+                                  .answer = text_of(std::getenv("TICKREC_ALLOW_IMPORTS"))});
+  note_start_folders(first_readings);
+  SetUpReadings set_up(recording.uplink_command, start.started_unix_ms);
+  set_up.append(first_readings);
+  SetUpReadings* const kept_set_up = options.recording == TICKREC_RECORD ? &set_up : nullptr;
   game::Outgoing outgoing;
   if (const std::string world_file = text_of(options.world_file); !world_file.empty()) {
     memory_.emplace(restored_world(world_file, game_));
-    resume(options.recording == TICKREC_RECORD ? &recording.set_up_readings : nullptr);
+    resume(kept_set_up);
     if (replay() == nullptr) game_.require_no_file_in_use();
   } else {
-    outgoing =
-        create(start, options.recording == TICKREC_RECORD ? &recording.set_up_readings : nullptr);
+    outgoing = create(start, kept_set_up);
   }
   take_messages(outgoing);
   prepare_buffers();
   start.world_bytes = memory_->bytes().size();
   if (options.recording == TICKREC_OFF) return;
   log_new_obstacle();
+  recording.set_up = set_up.finish();
 
   if (options.on_hash != nullptr) {
     recording.on_hash = [options](Step step, std::optional<StateHash> hash) {
@@ -183,9 +186,8 @@ void LiveRoom::note_start_folders(Bytes& readings) {
   }
 }
 
-// Past their limit the rest are left out, and a patch's verdict is then inconclusive.
-game::Outgoing LiveRoom::create(const shared_memory::SessionStart& start, Bytes* readings) {
-  if (readings != nullptr) game_.io().log_to(*readings, limits::kReadingBytesAtOnce);
+game::Outgoing LiveRoom::create(const shared_memory::SessionStart& start, SetUpReadings* readings) {
+  if (readings != nullptr) game_.io().log_to(readings->sink());
   if (game_.takes_readings()) game_.io().begin_live(opened_);
   // Of the whole process, since the game may use jobs. Finding memory is no part of it.
   std::clock_t spent = -std::clock();
@@ -197,13 +199,15 @@ game::Outgoing LiveRoom::create(const shared_memory::SessionStart& start, Bytes*
   spent += std::clock();
   game_.io().log_to(game::GameIo::Log());
   static_assert(CLOCKS_PER_SEC == std::micro::den);
-  if (readings != nullptr) format::append_create_time(*readings, std::chrono::microseconds(spent));
+  Bytes time;
+  format::append_create_time(time, std::chrono::microseconds(spent));
+  if (readings != nullptr) readings->append(time);
   if (follow_growth()) memory_->collapse();
   return outgoing;
 }
 
 // What an engine's load() reads is the set-up of a live room, and comes from a served one's mark.
-void LiveRoom::resume(Bytes* readings) {
+void LiveRoom::resume(SetUpReadings* readings) {
   game::GameIo& io = game_.io();
   if (!game_.owns_its_memory() || !game_.takes_readings()) return game_.resume();
   if (replay() != nullptr) {
@@ -212,7 +216,7 @@ void LiveRoom::resume(Bytes* readings) {
     io.take_offers(replay()->readings());
     return game_.resume();
   }
-  if (readings != nullptr) io.log_to(*readings, limits::kReadingBytesAtOnce);
+  if (readings != nullptr) io.log_to(readings->sink());
   io.begin_live(opened_);
   if (resume_) io.take_offers(resume_->readings());
   game_.resume();

@@ -43,8 +43,8 @@ class LiveRoom {
  private:
   void require_own() const;
   // `readings` may be null.
-  game::Outgoing create(const shared_memory::SessionStart& start, Bytes* readings);
-  void resume(Bytes* readings);
+  game::Outgoing create(const shared_memory::SessionStart& start, SetUpReadings* readings);
+  void resume(SetUpReadings* readings);
   ClockTimes now() const;
   void note_start_folders(Bytes& readings);
   void prepare_buffers();

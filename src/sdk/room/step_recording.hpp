@@ -9,6 +9,7 @@
 #include "sdk/room/crash_report.hpp"
 #include "sdk/room/mark_allowance.hpp"
 #include "sdk/room/rescue_writer.hpp"
+#include "sdk/room/set_up_readings.hpp"
 #include "sdk/room/uplink_keeper.hpp"
 #include "sdk/shared_memory/room_end.hpp"
 
@@ -21,7 +22,7 @@ class StepRecording {
     shared_memory::SessionStart start;
     int game_fd = -1;
     uint64_t game_digest = 0;
-    Bytes set_up_readings;
+    SetUpReadings::Result set_up;
     bool unpaced = false;
     capture::Tracking tracking = capture::Tracking::kAutomatic;
     std::vector<std::string> uplink_command;  // If empty, steps are hashed but nothing is kept.

@@ -76,7 +76,8 @@ struct Shared {
   pid_t room_pid;
   std::atomic<pid_t> tick_thread;
   bool unpaced;
-  std::atomic<bool> server_has_backtrace_signal;           // As the room last saw.
+  std::atomic<bool> server_has_backtrace_signal;  // As the room last saw.
+  bool is_set_up_packed;  // Then its space has what the packer gave. In what was padding.
   std::atomic<capture::Clock::time_point> stepping_since;  // Zero between steps.
   std::atomic<RoomState::Phase> ended;  // kRunning until the room says otherwise.
   std::atomic<Leaving> leaving;

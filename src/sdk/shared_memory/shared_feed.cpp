@@ -73,10 +73,8 @@ class Feed final : public SharedFeed {
   void clear_doorbell() override { shared_memory::clear_doorbell(doorbell_.get()); }
 
   const SessionStart& start() const override { return start_; }
-  BytesView set_up_readings() const override {
-    return {shared_.set_up_space().data(),
-            std::min(shared_.set_up_bytes, limits::kReadingBytesAtOnce)};
-  }
+  BytesView set_up_readings() const override { return shared_.is_set_up_packed ? "" : set_up(); }
+  BytesView packed_set_up() const override { return shared_.is_set_up_packed ? set_up() : ""; }
   RoomStats stats() const override { return shared_.counters.read(); }
   uint64_t quota_stalls() const override {
     return quota_ ? std::max(quota_->stalls(), earlier_stalls_) - earlier_stalls_ : 0;
@@ -208,6 +206,11 @@ class Feed final : public SharedFeed {
   bool has_given_tickets() const override { return !shared_.client_keys.empty(); }
 
  private:
+  BytesView set_up() const {
+    return {shared_.set_up_space().data(),
+            std::min(shared_.set_up_bytes, limits::kReadingBytesAtOnce)};
+  }
+
   // kRunning while the room may yet write something.
   Phase ending() const {
     return has_hung_up(doorbell_.get()) ? shared_.state_if_gone().phase : shared_.ended.load();

@@ -36,6 +36,8 @@ class SharedFeed : public RoomFeed {
 
   // XXH3 of the game's library, as the room was about to load it.
   virtual uint64_t game_digest() const = 0;
+  // What the packer of a large set-up gave the room, in place of set_up_readings(). Or nothing.
+  virtual BytesView packed_set_up() const = 0;
 
   // An empty memory file that the room keeps open and passes to each of its uplinks.
   virtual int spool_fd() const = 0;

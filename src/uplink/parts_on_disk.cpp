@@ -1,0 +1,65 @@
+#include "uplink/parts_on_disk.hpp"
+
+#include "base/log.hpp"
+
+namespace tickrec::uplink {
+
+PartsOnDisk::PartsOnDisk(const LiveSession& session)
+    : disk_(session.host.disk), sessions_folders_(session.options.rescue_folders) {
+  if (const std::optional<Bytes> list = session.spool.get(kSpoolKey)) take(PartList::decode(*list));
+}
+
+void PartsOnDisk::set(Spool& spool, const PartList& list) {
+  if (list.parts.empty()) return;
+  spool.put(kSpoolKey, list.encode());
+  take(list);
+}
+
+void PartsOnDisk::take(const PartList& list) {
+  folders_ = {list.own_folder};
+  // A sender may have the unsent folder at another path, or on another machine.
+  for (const os::Path& parent : sessions_folders_) {
+    if (parent != list.own_folder.parent_path())
+      folders_.push_back(parent / list.own_folder.filename());
+  }
+  if (!list.machine_folder.empty()) folders_.push_back(list.machine_folder);
+  for (const Part& part : list.parts) parts_[part.id].part = part;
+}
+
+// Each goes to several recorders, which check it too, so it is hashed here only the first time.
+std::optional<Bytes> PartsOnDisk::read(const ObjectId& id) const {
+  const Known& known = parts_.at(id);
+  for (const os::Path& folder : folders_) {
+    try {
+      Bytes content =
+          disk_.open_to_read(folder / known.part.name)->read(ObjectId::kSize, known.part.bytes);
+      if (content.size() != known.part.bytes) continue;
+      if (!known.is_checked && format::object_id(content) != id) continue;
+      known.is_checked = true;
+      return content;
+    } catch (const Error& error) {
+      log::debug("a part was not read", "error", error.what());
+    }
+  }
+  return std::nullopt;
+}
+
+// One that has gone may not be needed, so it is no reason to keep nothing.
+os::Task<> PartsOnDisk::sync() const {
+  if (parts_.empty()) co_return;
+  const os::Path& folder = folders_.front();
+  try {
+    for (const auto& [id, known] : parts_)
+      disk_.open_to_read(folder / known.part.name)->start_writeback(0, 0);
+    for (const auto& [id, known] : parts_) {
+      const std::shared_ptr<os::File> file = disk_.open_to_read(folder / known.part.name);
+      co_await file->sync();
+    }
+    co_await disk_.sync_folder(folder);
+    co_await disk_.sync_folder(folder.parent_path());
+  } catch (const Error& error) {
+    log::warning("an unsent session's build may not outlast a power cut", "why", error.what());
+  }
+}
+
+}  // namespace tickrec::uplink
