@@ -31,8 +31,8 @@ using LaneWorkers = std::vector<protocol::WorkerLoad>;
 class Lane {
  public:
   Lane(const rerun::Trial& trial, std::optional<uint64_t> from, const LaneWorkers& workers,
-       const os::Credentials& credentials, SuiteReader& reader)
-      : trial_(trial), from_(from), workers_(workers), credentials_(credentials), reader_(reader) {}
+       const protocol::Settings& settings, SuiteReader& reader)
+      : trial_(trial), from_(from), workers_(workers), settings_(settings), reader_(reader) {}
 
   Case run(const SuiteEntry& entry) {
     const auto began = std::chrono::steady_clock::now();
@@ -83,7 +83,7 @@ class Lane {
     rerun::TrialRequest request = rerun::request_for(recording, trial);
     request.set_is_a_case(true);
     request.set_jobs(kJobsForACase);
-    protocol::Query query = rerun::query_for(request, trial, credentials_.current_token());
+    protocol::Query query = rerun::query_for(request, trial, settings_);
     query.set_urgency(protocol::Query::BATCH);
     const auto some_workers = [&] {
       return schedule::most_promising(workers_, kWorkersForACase, real.host().random);
@@ -102,7 +102,7 @@ class Lane {
   const rerun::Trial& trial_;
   const std::optional<uint64_t> from_;
   const LaneWorkers& workers_;
-  const os::Credentials& credentials_;
+  const protocol::Settings& settings_;
   SuiteReader& reader_;
 };
 
@@ -176,9 +176,9 @@ struct Batch {
       return !unprinted;
     };
     const LaneWorkers workers = find_workers(context);
-    const auto credentials = workers.empty() ? os::Credentials() : context.settings().credentials;
+    const protocol::Settings settings = workers.empty() ? protocol::Settings() : context.settings();
     for_each_entry(context, entries, lane_count(workers), [&](SuiteReader& reader, size_t place) {
-      cases[place] = Lane(trial, from, workers, credentials, reader).run(entries[place]);
+      cases[place] = Lane(trial, from, workers, settings, reader).run(entries[place]);
       return print(cases[place]) || !junit.empty();
     });
     return unprinted;
@@ -196,7 +196,7 @@ struct Batch {
                        .prove = !quick,
                        .first_step_is_chosen = from.has_value(),
                        .player = {.afresh = afresh}};
-    read_patch(build, files, trial);
+    read_patch(context, build, files, trial);
     if (!check.empty()) trial.check = rerun::CheckSource::read(check);
     if (trial.check) const rerun::Check compiles(*trial.check);
     const std::vector<SuiteEntry> entries = suite.list(context);

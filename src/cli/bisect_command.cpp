@@ -128,7 +128,7 @@ struct Bisect {
   Exit run(Context& context) const {
     placement.check(target);
     const auto recording = target.open(context);
-    rerun::Trial trial = target.trial(*recording, "", check);
+    rerun::Trial trial = target.trial(context, *recording, "", check);
     if (trial.steps.first >= trial.steps.last)
       fail(Cause::kInvalid, "a bisect needs steps to play; give --from an earlier step");
     placement.spread(context, *recording, trial);

@@ -53,7 +53,7 @@ struct Blame {
     rerun::BlameQuestion question{path, target.choice};
     if (all) question.listed_steps = limit.value_or(kUsualSteps);
     const rerun::Blame found =
-        rerun::blame(*recording, target.trial(*recording, target.build, ""), question);
+        rerun::blame(*recording, target.trial(context, *recording, target.build, ""), question);
     Context::progress("");
     warn_of_silence(found.silent_recorders);
     if (context.json()) {

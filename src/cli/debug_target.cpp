@@ -11,7 +11,7 @@ void DebugTarget::declare_build(Arguments& arguments) {
 
 std::unique_ptr<rerun::Seeker> DebugTarget::seeker(Context& context, rerun::Recording& recording,
                                                    StepRange steps) const {
-  rerun::Trial play = trial(recording, build_path, "");
+  rerun::Trial play = trial(context, recording, build_path, "");
   play.steps = steps;
   play.cache = cache_folder(context);
   auto seeker = rerun::despite_interruptions([&] {

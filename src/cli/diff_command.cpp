@@ -40,7 +40,7 @@ struct Diff {
     if (const Step finished = recording->finished_steps(target.choice).last; finished < steps.last)
       fail(Cause::kNotFound, "the last step that the room finished is {}", finished);
     target.choice.from.reset();  // It is not where a patch takes over.
-    rerun::ShownBuild build = target.shown(*recording, steps);
+    rerun::ShownBuild build = target.shown(context, *recording, steps);
     const auto world_of = [&](Step step) {
       return rerun::despite_interruptions(
           [&] { return build.replay({step, step}, {})->snapshot(); });

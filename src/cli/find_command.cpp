@@ -37,7 +37,7 @@ struct Find {
 
   Exit run(Context& context) const {
     const auto recording = target.open(context);
-    rerun::Trial trial = target.trial(*recording, "", check);
+    rerun::Trial trial = target.trial(context, *recording, "", check);
     // A gap in the steps that were asked for is refused, and not skipped with all before it.
     if (!target.choice.from) {
       const StepRange more = recording->with_lead_up(trial.steps);

@@ -164,6 +164,7 @@ struct Gateway {
         site, gateway, options.sign_in,
         sign_in ? settings_for_login(settings, options.advertise, sign_in->config()) : "");
     api::add_recording_routes(site, backend);
+    api::add_upload_routes(site, backend, settings.cache.empty() ? "" : settings.cache / "uploads");
     api::add_page_routes(site, page_folder());
     gateway.hooks().start_delivering(web, page_url(settings, site.address(), options.advertise));
     const RuleRunner rule_runner(settings, itself.addresses());

@@ -39,7 +39,7 @@ struct History {
     const auto recording = target.open(context);
     const StepRange steps = recording->finished_steps(target.choice);
     Json changes = Json::array();
-    rerun::ShownBuild build = target.shown(*recording, steps);
+    rerun::ShownBuild build = target.shown(context, *recording, steps);
     rerun::PatternFollower follower(path);
     StepSet unverified;
     const rerun::Progress progress = progress_line();

@@ -59,7 +59,7 @@ struct Inspect {
     const auto recording = target.open(context);
     const Step step =
         recording->one_step_of(recording->finished_steps(target.choice), target.choice);
-    rerun::ShownBuild build = target.shown(*recording, {step, step});
+    rerun::ShownBuild build = target.shown(context, *recording, {step, step});
     const auto replay = rerun::despite_interruptions(
         [&] { return build.replay({step, step}, {.play_first_step = true}); });
     Context::progress("");

@@ -35,7 +35,7 @@ struct Prove {
       fail(Cause::kInvalid, "give the patch to prove, with --build or --file");
     const auto workers = placement.find_workers(context, target);
     const auto recording = target.open(context);
-    rerun::Trial trial = target.trial(*recording, build, check);
+    rerun::Trial trial = target.trial(context, *recording, build, check);
     trial.prove = true;
     trial.jobs = job_count(placement.jobs);
     trial.cache = cache_folder(context);

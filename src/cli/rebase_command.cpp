@@ -191,8 +191,8 @@ struct Rebase {
     const Destination to = output.empty() && !names_a_file(one.name)
                                ? Destination{cluster_of(context), context.settings().copies}
                                : Destination{.file = output};
-    const Json result = rebase_mark(*recording, one.trial(*recording, build, check), options, to,
-                                    context.host().random);
+    const Json result = rebase_mark(*recording, one.trial(context, *recording, build, check),
+                                    options, to, context.host().random);
     Context::progress("");
     context.json() ? Context::print(result) : print_one(result);
     if (!result.at("rebased")) return Exit::kInconclusive;

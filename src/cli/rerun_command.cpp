@@ -163,7 +163,7 @@ struct Rerun {
 
   rerun::Summary play_on(rerun::Workers* workers, Context& context, rerun::Recording& recording,
                          const rerun::StageTimes& stage_times) const {
-    rerun::Trial trial = target.trial(recording, build, check);
+    rerun::Trial trial = target.trial(context, recording, build, check);
     trial.finish_original = trial.check || hashes || full_hash;
     if (trial.patched) trial.cache = cache_folder(context);
     trial.confirms = true;
@@ -198,7 +198,7 @@ struct Rerun {
     std::unique_ptr<rerun::Recording> recording =
         shows_at_once ? target.open(context) : target.find(context);
     if (!server.empty())
-      return become_server(context, *recording, target.trial(*recording, build, check));
+      return become_server(context, *recording, target.trial(context, *recording, build, check));
     const auto play = [&] { return play_on(workers.get(), context, *recording, stage_times); };
     std::optional<rerun::Summary> summary;
     if (recording->is_provisional()) {

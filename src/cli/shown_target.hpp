@@ -24,8 +24,8 @@ struct ShownTarget : Target {
   }
 
   // It can play any of `steps`.
-  rerun::ShownBuild shown(rerun::Recording& recording, StepRange steps) const {
-    rerun::Trial whole = trial(recording, build, "");
+  rerun::ShownBuild shown(Context& context, rerun::Recording& recording, StepRange steps) const {
+    rerun::Trial whole = trial(context, recording, build, "");
     whole.steps = steps;
     if (take_over && (!whole.patched || Step(*take_over) > steps.first))
       fail(Cause::kInvalid, "--from needs --build, and a step no later than {}", steps.first);

@@ -14,6 +14,7 @@
 #include "game/loader/definition.hpp"
 #include "rerun/source/build_cache.hpp"
 #include "rerun/source/file_recording.hpp"
+#include "rerun/source/uploads.hpp"
 
 namespace tickrec::cli {
 namespace {
@@ -120,8 +121,8 @@ rerun::PlayerOptions Target::player() const {
       .step_timeout = parse_duration(step_timeout), .show_output = game_output, .afresh = afresh};
 }
 
-rerun::Trial Target::trial(rerun::Recording& recording, const std::string& build_path,
-                           const std::string& check_path) const {
+rerun::Trial Target::trial(Context& context, rerun::Recording& recording,
+                           const std::string& build_path, const std::string& check_path) const {
   // A verdict on "the mark" must be on all of it.
   const bool judges = !build_path.empty() || !files.empty() || !check_path.empty();
   if (judges && !choice.step && !(choice.from && choice.to)) recording.window_gaps().require_none();
@@ -132,7 +133,7 @@ rerun::Trial Target::trial(rerun::Recording& recording, const std::string& build
                      .player = player(),
                      .progress = progress_line(),
                      .announce = announce};
-  read_patch(build_path, files, trial);
+  read_patch(context, build_path, files, trial);
   if (!check_path.empty()) trial.check = rerun::CheckSource::read(check_path);
   return trial;
 }
@@ -149,11 +150,27 @@ void declare_files(Arguments& arguments, std::vector<std::string>& files) {
                      "A changed script or data file, or a folder, as [PATH=]NEW; may repeat");
 }
 
-void read_patch(const std::string& build_path, const std::vector<std::string>& files,
-                rerun::Trial& trial) {
+void read_patch(Context& context, const std::string& build_path,
+                const std::vector<std::string>& files, rerun::Trial& trial) {
   trial.files = rerun::read_given_files(files);
   if (trial.files) trial.patched.emplace();
-  if (!build_path.empty()) trial.patched = read_build(build_path);
+  if (build_path.empty()) return;
+  if (build_path.size() != 2 * ObjectId::kSize || !is_hex(build_path) || names_a_file(build_path)) {
+    trial.patched = read_build(build_path);
+    return;
+  }
+  rerun::cache_builds_in(cache_folder(context));
+  rerun::Uploads uploads(context.real(), context.gateways());
+  const std::optional<Bytes> list = uploads.find_list(ObjectId::parse(build_path));
+  if (!list) {
+    fail(Cause::kNotFound, "no gateway that answers has the build {}; use 'tickrec upload'",
+         build_path);
+  }
+  rerun::Patch patch = rerun::unpack_patch(uploads.fetch(*list));
+  if (patch.files && trial.files)
+    fail(Cause::kInvalid, "that upload has changed files of its own, so it takes no --file");
+  trial.patched = std::move(patch.build);
+  if (patch.files) trial.files = std::move(patch.files);
 }
 
 bool is_hex(const std::string& name) {

@@ -33,7 +33,7 @@ struct Target {
   std::unique_ptr<rerun::Recording> find(Context& context) const;
   rerun::PlayerOptions player() const;
   // With the steps, the player and progress filled in. Empty paths are left out.
-  rerun::Trial trial(rerun::Recording& recording, const std::string& build_path,
+  rerun::Trial trial(Context& context, rerun::Recording& recording, const std::string& build_path,
                      const std::string& check_path) const;
 };
 
@@ -44,8 +44,8 @@ void declare_patch_options(Arguments& arguments, std::vector<std::string>& ignor
                            bool& afresh);
 void declare_files(Arguments& arguments, std::vector<std::string>& files);
 // Of --build and --file. It leaves the trial with no patch if neither is given.
-void read_patch(const std::string& build_path, const std::vector<std::string>& files,
-                rerun::Trial& trial);
+void read_patch(Context& context, const std::string& build_path,
+                const std::vector<std::string>& files, rerun::Trial& trial);
 // Whether it could be the start of an id.
 bool is_hex(const std::string& name);
 bool names_a_file(const std::string& name);

@@ -60,6 +60,7 @@ class Gateway {
   bool caught_up() const { return readiness_.caught_up(); }
   bool hears_ledger() const { return feed_.is_in_touch(); }
   bool knows_revocations() const { return caught_up() || !peers_.caught_up().empty(); }
+  protocol::Server& server() { return server_; }
   Hooks& hooks() { return hooks_; }
   const Index& index() const { return index_; }
   const Workers& workers() const { return workers_; }

@@ -12,7 +12,9 @@
 #include "base/files.hpp"
 #include "base/process.hpp"
 #include "base/process_time.hpp"
+#include "format/upload.hpp"
 #include "rerun/remote/trial_request.hpp"
+#include "rerun/source/build_cache.hpp"
 #include "rerun/trial/memory_turn.hpp"
 #include "worker/opening_story.hpp"
 
@@ -122,6 +124,8 @@ rerun::TrialResult play(PlayInput input) {
   protocol::Directory directory(real.host(), gateways, settings);
   rerun::Cluster cluster{real, gateways, directory};
   if (!input.cache().empty()) cluster.cache.emplace(input.cache());
+  // Each share of a proof would otherwise fetch and decode both builds again.
+  if (format::is_upload_list(input.patched())) rerun::cache_builds_in(input.cache());
   return rerun::carry_out(request, std::move(*input.mutable_patched()), cluster,
                           watcher_that_sends(story), &settings);
 }

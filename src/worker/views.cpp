@@ -5,10 +5,12 @@
 #include "base/json.hpp"
 #include "base/limits.hpp"
 #include "base/text.hpp"
+#include "format/upload.hpp"
 #include "game/loader/definition.hpp"
 #include "protocol/gateway.pb.h"
 #include "rerun/causes/blame.hpp"
 #include "rerun/remote/patch_workers.hpp"
+#include "rerun/source/uploads.hpp"
 #include "rerun/trial/batch.hpp"
 #include "worker/frames.hpp"
 #include "worker/newsletter.hpp"
@@ -130,22 +132,31 @@ TimelineView timeline_view(const std::string& name) {
        printable(name));
 }
 
+rerun::Patch read_patch(Bytes body, const std::string& id, rerun::Uploads uploads) {
+  const bool is_an_id = id.size() == 2 * ObjectId::kSize &&
+                        std::ranges::all_of(id, [](unsigned char c) { return std::isxdigit(c); });
+  if (body.empty() && is_an_id) body = uploads.find_list(ObjectId::parse(id)).value_or("");
+  if (body.empty()) fail(Cause::kNotFound, "this worker no longer has that build; send it again");
+  rerun::Patch patch =
+      rerun::unpack_patch(format::is_upload_list(body) ? uploads.fetch(body) : std::move(body));
+  if (!patch.build.empty()) const game::Definition is_a_game{elf::File(patch.build)};
+  return patch;
+}
+
 }  // namespace
 
-std::string Views::choose_build(const Query& query, rerun::Trial& trial) {
-  std::string id = text(query, "build");
-  if (!query.body().empty()) {
-    if (const rerun::Patch patch = rerun::unpack_patch(query.body()); !patch.build.empty())
-      const game::Definition is_a_game{elf::File(patch.build)};
-    id = format::object_id(query.body()).hex();
-    builds_.find_or_keep(id, std::make_shared<const Bytes>(query.body()));
-  }
+std::string Views::choose_build(const Query& query, const rerun::Cluster& cluster,
+                                rerun::Trial& trial) {
+  std::string id =
+      query.body().empty() ? text(query, "build") : format::object_id(query.body()).hex();
   if (id.empty()) return id;
-  const auto library = builds_.find(id);
-  if (!library) fail(Cause::kNotFound, "this worker no longer has that build; send it again");
-  rerun::Patch patch = rerun::unpack_patch(*library);
-  trial.patched = std::move(patch.build);
-  trial.files = std::move(patch.files);
+  std::shared_ptr<const rerun::Patch> patch = builds_.find(id);
+  if (!patch) {
+    patch = builds_.find_or_keep(id, std::make_shared<const rerun::Patch>(read_patch(
+                                         query.body(), id, {cluster.real, cluster.gateways})));
+  }
+  trial.patched = patch->build;
+  trial.files = patch->files;
   return id;
 }
 
@@ -180,7 +191,7 @@ std::string Views::answer(const Query& query, const Bench& bench) {
   trial.player.afresh = number(query, "afresh").value_or(0) != 0;
   trial.first_step_is_chosen = choice.from && number(query, "whole").value_or(0) == 0;
   trial.progress = bench.progress;
-  const std::string build = choose_build(query, trial);
+  const std::string build = choose_build(query, bench.cluster, trial);
 
   Json common{{"build", build.empty() ? Json() : Json(build)},
               {"ledger_confirmed", described.as_of().confirmed()}};

@@ -22,13 +22,15 @@ class Views {
   static constexpr size_t kMostTimelines = 4;
   static constexpr size_t kMostBuilds = 4;
 
-  // Takes the patched build from the query's body, or by the id that an earlier answer gave it.
-  std::string choose_build(const protocol::Query& query, rerun::Trial& trial);
+  // Takes the patched build from the query's body, or by the id that an earlier answer or an upload
+  // gave it.
+  std::string choose_build(const protocol::Query& query, const rerun::Cluster& cluster,
+                           rerun::Trial& trial);
 
   Recent<Played> timelines_{kMostTimelines};
   // The web page opens with one of these, which must not push out another person's window.
   Recent<Played> single_steps_{kMostTimelines};
-  Recent<const Bytes> builds_{kMostBuilds};
+  Recent<const rerun::Patch> builds_{kMostBuilds};
 };
 
 }  // namespace tickrec::worker

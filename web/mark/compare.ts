@@ -22,6 +22,7 @@ import { buildAsPatch, filesAsPatch, folderAsPatch } from "./patch";
 import { withProgress } from "./progress";
 import type { Scene } from "./scene";
 import { addressOf, goTo } from "./stretches";
+import { uploaded } from "./upload";
 
 /** The last report, which saves making it again after an upload, or on a move to another stretch. */
 let last: { key: string; report: Report } | undefined;
@@ -90,7 +91,7 @@ export function patchChooser({ mark }: Scene): HTMLElement {
     uploads.set(id, own);
     showState();
     try {
-      const patch = await asPatch(files);
+      const patch = await uploaded(await asPatch(files));
       const report = await withProgress(`Mark ${shortId(id)}, with ${name}`, (more) =>
         send<Report>("POST", `marks/${id}/rerun/report`, more, patch),
       );

@@ -24,6 +24,9 @@ void add_sign_in_routes(http::Site& site, gateway::Gateway& gateway, sign_in::Si
                         std::string settings);
 // What is inside a recording: timelines, screenshots and, through a worker, re-runs.
 void add_recording_routes(http::Site& site, const Backend& backend);
+// Patches that come in parts, which are kept in `folder`. It adds the gateway's own calls for them
+// too.
+void add_upload_routes(http::Site& site, const Backend& backend, std::filesystem::path folder);
 // The `drops` of `tickrec show --json`. Null if they cannot be had soon, since the rest of an
 // answer must not wait for recorders.
 os::Task<Json> drops_of(Backend backend, protocol::Caller caller, protocol::MarkSummary mark);

@@ -105,7 +105,7 @@ Patch read_entries(ByteReader in) {
     const auto path_size = in.fixed<uint32_t>(), size = in.fixed<uint32_t>();
     const BytesView path = in.raw(path_size), bytes = in.raw(size);
     if (kind == kBuild) {
-      patch.build = bytes;
+      patch.build = SharedBytes::for_processes(Bytes(bytes));
       continue;
     }
     tally.add(size);
@@ -161,8 +161,8 @@ Bytes pack_patch(BytesView build, const GivenFiles* files) {
   return packed;
 }
 
-Patch unpack_patch(Bytes packed) {
-  if (!packed.starts_with(kMagic)) return {std::move(packed)};
+Patch unpack_patch(const SharedBytes& packed) {
+  if (!packed.view().starts_with(kMagic)) return {packed};
   try {
     return read_entries(ByteReader(BytesView(packed).substr(kMagic.size())));
   } catch (const Error& error) {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "base/bytes.hpp"
+#include "base/shared_bytes.hpp"
 
 namespace tickrec::rerun {
 
@@ -32,12 +32,12 @@ std::shared_ptr<const GivenFiles> read_given_files(const std::vector<std::string
 
 // A patch on its way to a worker: docs/formats/patch.md.
 struct Patch {
-  Bytes build;  // Empty for the recorded one.
+  SharedBytes build;  // Empty for the recorded one.
   std::shared_ptr<const GivenFiles> files;
 };
 // With no files it is the build itself.
 Bytes pack_patch(BytesView build, const GivenFiles* files);
 // Throws kInvalid.
-Patch unpack_patch(Bytes packed);
+Patch unpack_patch(const SharedBytes& packed);
 
 }  // namespace tickrec::rerun

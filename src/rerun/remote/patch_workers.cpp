@@ -1,6 +1,7 @@
 #include "rerun/remote/patch_workers.hpp"
 
 #include "base/limits.hpp"
+#include "rerun/source/uploads.hpp"
 #include "rerun/trial/batch.hpp"
 #include "rerun/trial/remote_plays.hpp"
 #include "schedule/roster.hpp"
@@ -12,6 +13,15 @@ os::Task<std::vector<protocol::WorkerLoad>> find(protocol::Settings settings, os
   auto workers = co_await schedule::find_workers(host, settings, schedule::kMostListed);
   std::erase_if(workers, gives_older_verdicts);
   co_return workers;
+}
+
+// It has a host of its own, since any thread may ask for a query.
+Bytes body_for(const Trial& trial, const protocol::Settings& settings) {
+  const SharedBytes& build = trial.patched.value();
+  const SharedBytes patch = trial.files ? pack_patch(build, trial.files.get()) : build;
+  if (patch.size() <= limits::kMessageBytes - limits::kMiB) return Bytes(patch);
+  os::RealHost real(settings.credentials);
+  return Uploads(real, protocol::Gateways(real.host(), settings.gateways)).send(patch).list;
 }
 
 IntervalWorkers for_intervals(const Trial& trial, const protocol::Settings& settings,
@@ -49,10 +59,8 @@ ShareWorkers for_shares(const protocol::Settings& settings, const ClusterRecordi
                         .is_able = std::not_fn(gives_older_verdicts),
                         .avoided_machines = options.avoided_machines,
                         .fills_lines = false}};
-  workers.queries_for = [&recording, credentials = settings.credentials,
-                         is_cold = options.is_cold](const Trial& proof) {
-    protocol::Query common =
-        query_for(request_for(recording, proof), proof, credentials.current_token());
+  workers.queries_for = [&recording, settings, is_cold = options.is_cold](const Trial& proof) {
+    protocol::Query common = query_for(request_for(recording, proof), proof, settings);
     common.set_is_cold(is_cold);
     return [common = std::move(common)](Bytes share) {
       TrialRequest more;
@@ -81,11 +89,11 @@ void use_workers(Trial& trial, const protocol::Settings& settings,
 }
 
 protocol::Query query_for(const TrialRequest& request, const Trial& trial,
-                          const std::string& token) {
+                          const protocol::Settings& settings) {
   protocol::Query query;
   query.set_play(request.SerializeAsString());
-  query.set_token(token);
-  if (trial.patched) query.set_body(pack_patch(*trial.patched, trial.files.get()));
+  if (trial.patched) query.set_body(body_for(trial, settings));
+  query.set_token(settings.credentials.current_token());
   if (query.ByteSizeLong() > limits::kMessageBytes - limits::kKiB)
     fail(Cause::kUnavailable, "the patch is too large to send to a worker");
   return query;

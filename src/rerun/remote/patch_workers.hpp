@@ -22,9 +22,9 @@ struct PatchWorkers {
 void use_workers(Trial& trial, const protocol::Settings& settings,
                  const ClusterRecording& recording, const PatchWorkers& options);
 
-// Throws kUnavailable if the trial's build is too large for a worker.
+// A large patch is uploaded, and its list stands for it. Throws kUnavailable if it cannot be sent.
 protocol::Query query_for(const TrialRequest& request, const Trial& trial,
-                          const std::string& token);
+                          const protocol::Settings& settings);
 
 bool gives_older_verdicts(const protocol::WorkerLoad& worker);
 

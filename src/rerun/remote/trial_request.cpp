@@ -2,9 +2,11 @@
 
 #include <ranges>
 
+#include "format/upload.hpp"
 #include "rerun/remote/patch_workers.hpp"
 #include "rerun/remote/search.hpp"
 #include "rerun/remote/summary.hpp"
+#include "rerun/source/uploads.hpp"
 #include "rerun/trial/allowed_imports.hpp"
 #include "rerun/trial/batch.hpp"
 #include "rerun/trial/memory_turn.hpp"
@@ -136,7 +138,9 @@ TrialResult carry_out(const TrialRequest& request, Bytes patched, const Cluster&
   Trial trial = trial_in(request);
   const auto recording = open(request, cluster, trial.steps);
   if (!patched.empty() && !request.is_piece()) {
-    Patch patch = unpack_patch(std::move(patched));
+    Patch patch = unpack_patch(format::is_upload_list(patched)
+                                   ? Uploads(cluster.real, cluster.gateways).fetch(patched)
+                                   : std::move(patched));
     trial.patched = std::move(patch.build);
     trial.files = std::move(patch.files);
   }

@@ -144,8 +144,7 @@ Summary Workers::run_whole(ClusterRecording& recording, const Trial& trial) {
   const int plays = trial.prove ? kPlaysInAProof : trial.patched ? 2 : 1;
   const os::Duration work =
       time_to_open(recording, trial.steps) + plays * recording.time_to_play(trial.steps.count());
-  protocol::Query query =
-      query_for(request_for(recording, trial), trial, settings_.credentials.current_token());
+  protocol::Query query = query_for(request_for(recording, trial), trial, settings_);
   query.set_work_ms(std::clamp<int64_t>(work / 1ms, 1, UINT32_MAX));
   query.set_is_cold(options_.is_cold);
   if (trial.prove) query.set_urgency(protocol::Query::BATCH);

@@ -26,7 +26,9 @@ PatchedWorld world_for_workers(Recording& recording, const Trial& trial, const P
   if (!sent.has_stone() && start.method != Method::kFromStep0) return sent;
   if (patched.library != trial.patched) sent.set_library(format::compress(patched.library));
   if (patched.messages) sent.set_messages(*patched.messages);
-  return sent;
+  // Each share has it in one message. Without it, a worker makes the graft and its world itself.
+  const bool is_too_large = sent.ByteSizeLong() > limits::kMessageBytes / 4 * 3;
+  return is_too_large && start.method != Method::kFromStep0 ? PatchedWorld() : sent;
 }
 
 std::optional<PatchedStart> start_in_sent_world(const Occasion& occasion, const PatchedWorld& sent,

@@ -13,7 +13,7 @@ class Client:
 
     def send(self, method, path, body=None, **headers):
         headers = {"Authorization": f"Bearer {self.token}", **headers}
-        text = body if body is None or isinstance(body, str) else json.dumps(body)
+        text = body if body is None or isinstance(body, str | bytes) else json.dumps(body)
         self.connection.request(method, path, text, headers)
         response = self.connection.getresponse()
         response.content = response.read()

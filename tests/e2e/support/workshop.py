@@ -1,6 +1,7 @@
 """Builds small games from their text, with patches, and records them with any actions."""
 import itertools
 import json
+import random
 from concurrent.futures import ThreadPoolExecutor
 
 from duel import Desk
@@ -164,3 +165,11 @@ def mark_in(cluster, game, steps, actions=(), lead=300):
     mark = serve(game, "", steps, actions, lead, env).stdout.split()[-1]
     wait_until(lambda: cluster.tickrec("show", mark, code=None).returncode == OK, "it is listed")
     return mark
+
+
+def padded(library):
+    """Makes it too large for one message, with bytes that nothing loads."""
+    dice = random.Random(0)
+    with open(library, "ab") as file:
+        file.writelines(dice.randbytes(256) + bytes(3840) for _ in range(65 * 256))
+    return library

@@ -1,6 +1,7 @@
 """The web page and Ashfall's browser client, in headless Chromium."""
 import http.client
 import re
+import shutil
 import signal
 from urllib.parse import urlsplit
 
@@ -13,7 +14,7 @@ from duel import Desk
 from harness import (BUILD, INCONCLUSIVE, SOURCE, Cluster, Program, clean_environment, run,
                      wait_until)
 from recordings import Recorded, wait_until_kept
-from workshop import Workshop, edited, world
+from workshop import Workshop, edited, padded, world
 
 GAMES = BUILD / "tests/games"
 AFTERMATH_STEPS = 300
@@ -258,6 +259,12 @@ def test_long_messages_leave_the_patched_column_in_sight(cluster, browser, tmp_p
     assert browser.driver.execute_script(
         "const panel = document.querySelector('.difference .scroll');"
         "return panel.scrollWidth <= panel.clientWidth")
+
+
+def test_a_patch_that_is_too_large_for_one_request_goes_in_parts(cluster, browser, tmp_path):
+    file = Desk(tmp_path).record("", GAMES / "herald_original.so").file
+    compare(cluster, browser, file, padded(shutil.copy(GAMES / "herald_reworded.so", tmp_path)))
+    browser.expect(".difference td", "outgoing message")
 
 
 def test_a_doubtful_patch_is_played_from_step_0_or_is_inconclusive(cluster, browser, tmp_path):
