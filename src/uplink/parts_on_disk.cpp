@@ -22,7 +22,8 @@ void PartsOnDisk::take(const PartList& list) {
     if (parent != list.own_folder.parent_path())
       folders_.push_back(parent / list.own_folder.filename());
   }
-  if (!list.machine_folder.empty()) folders_.push_back(list.machine_folder);
+  machine_folder_ = list.machine_folder;
+  if (!machine_folder_.empty()) folders_.push_back(machine_folder_);
   for (const Part& part : list.parts) parts_[part.id].part = part;
 }
 
@@ -32,11 +33,14 @@ std::optional<Bytes> PartsOnDisk::read(const ObjectId& id) const {
   for (const os::Path& folder : folders_) {
     try {
       Bytes content =
-          disk_.open_to_read(folder / known.part.name)->read(ObjectId::kSize, known.part.bytes);
-      if (content.size() != known.part.bytes) continue;
-      if (!known.is_checked && format::object_id(content) != id) continue;
-      known.is_checked = true;
-      return content;
+          disk_.open_to_read(folder / known.part.name)->read(Part::kHeadBytes, known.part.bytes);
+      if (content.size() == known.part.bytes &&
+          (known.is_checked || format::object_id(content) == id)) {
+        known.is_checked = true;
+        return content;
+      }
+      // Or the machine's next room would take it too.
+      if (folder == machine_folder_) disk_.remove(folder / known.part.name);
     } catch (const Error& error) {
       log::debug("a part was not read", "error", error.what());
     }

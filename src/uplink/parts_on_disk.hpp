@@ -35,6 +35,7 @@ class PartsOnDisk {
   os::Disk& disk_;
   const std::vector<os::Path> sessions_folders_;
   std::vector<os::Path> folders_;  // To look in. The first is the session's own.
+  os::Path machine_folder_;
   std::map<ObjectId, Known> parts_;
 };
 

@@ -34,7 +34,8 @@ constexpr os::Duration kEndingPollInterval = 5ms;
 // A sender that hears nothing for this long may have the addresses of a cluster that has moved.
 constexpr os::Duration kSendersPatience = 15s;
 constexpr std::string_view kLostPart =
-    "a part of the session's build or files has been removed from the unsent folder, or damaged";
+    "a part of the session's build or files is damaged on this machine's disk, or gone from its "
+    "unsent folder";
 constexpr std::string_view kSessionKey = "session";
 
 bool has_ended(const shared_memory::RoomState& state) {

@@ -21,8 +21,12 @@ SetUpReadings::SetUpReadings(std::vector<std::string> uplink_command, int64_t st
 SetUpReadings::~SetUpReadings() {
   if (!packer_) return;
   pipe_.reset();
-  pollfd ended{.fd = packer_->ended_fd(), .events = POLLIN};
-  poll(&ended, 1, kTimeToTidyMs);
+  has_packer_ended();
+}
+
+bool SetUpReadings::has_packer_ended() {
+  pollfd ended{.fd = packer_.value().ended_fd(), .events = POLLIN};
+  return packer_->poll() || TEMP_FAILURE_RETRY(poll(&ended, 1, kTimeToTidyMs)) > 0;
 }
 
 game::ReadingLog::Sink SetUpReadings::sink() {
@@ -72,8 +76,14 @@ SetUpReadings::Result SetUpReadings::finish() {
     return pipe_ ? Result{pipe_->finish(), true} : Result{std::move(held_)};
   } catch (const Error& error) {
     if (!packer_ || error.cause() != Cause::kUnavailable) throw;
-    fail(Cause::kUnavailable,
-         "the files that the game read could not be packed; standard error has the reason");
+    if (!has_packer_ended()) {
+      fail(Cause::kUnavailable,
+           "the packer of the game's files did not answer in two minutes; check the machine's "
+           "load");
+    }
+    const ProcessEnd end = packer_->wait();
+    fail(Cause::kUnavailable, "the packer of the game's files {}{}", end.describe(),
+         end.signal == 0 ? "; standard error has its reason" : "");
   }
 }
 

@@ -31,6 +31,7 @@ class SetUpReadings {
 
  private:
   void start_packer();
+  bool has_packer_ended();  // It waits a little.
 
   std::vector<std::string> command_;
   uint64_t size_ = 0;

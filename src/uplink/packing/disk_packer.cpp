@@ -116,15 +116,15 @@ std::optional<Part> DiskPacker::take_from_machine(const std::string& name, Doubt
   if (!is_trusted && doubted == Doubted::kLeave) return std::nullopt;
 
   const uint64_t size = std::min<uint64_t>(status.st_size, limits::kObjectBytes);
-  Bytes start(is_trusted ? ObjectId::kSize : size, '\0');
-  const bool is_read = size > ObjectId::kSize &&
-                       pread(file.get(), start.data(), start.size(), 0) == std::ssize(start);
-  if (is_read &&
-      (is_trusted ||
-       start.starts_with(format::object_id(BytesView(start).substr(ObjectId::kSize)).view()))) {
-    put_stamp(file);
-    return Part{ObjectId(BytesView(start).substr(0, ObjectId::kSize)), size - ObjectId::kSize,
-                name};
+  Bytes start(is_trusted ? Part::kHeadBytes : size, '\0');
+  if (size > Part::kHeadBytes &&
+      pread(file.get(), start.data(), start.size(), 0) == std::ssize(start) &&
+      start.starts_with(name)) {
+    const ObjectId id(BytesView(start).substr(Part::kNameBytes, ObjectId::kSize));
+    if (is_trusted || id == format::object_id(BytesView(start).substr(Part::kHeadBytes))) {
+      put_stamp(file);
+      return Part{id, size - Part::kHeadBytes, name};
+    }
   }
   log::info("a damaged part is packed again", "file", shared.native());
   unlink(shared.c_str());
@@ -171,7 +171,7 @@ void DiskPacker::write(const Part& part, BytesView content) const {
   const os::Path own = own_folder_ / part.name;
   const Fd file(open(own.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR),
                 "make its file");
-  write_all(file.get(), part.id.view());
+  write_all(file.get(), part.name + part.id.bytes());
   write_all(file.get(), content);
   put_stamp(file);
   if (!machine_folder_.empty())

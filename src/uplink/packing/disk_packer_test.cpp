@@ -40,7 +40,7 @@ class Packing : public testing::Test {
     EXPECT_EQ(all.on_disk.parts.size(), on_disk);
     EXPECT_EQ(all.in_memory.size(), kParts - on_disk);
     for (const Part& part : PartList::decode(all.on_disk.encode()).parts) {
-      const Bytes object = read_file(own / part.name).substr(ObjectId::kSize);
+      const Bytes object = read_file(own / part.name).substr(Part::kHeadBytes);
       EXPECT_EQ(format::object_id(object), part.id);
       EXPECT_EQ(object.size(), part.bytes);
     }
@@ -70,10 +70,11 @@ TEST_F(Packing, RoomsThatPackTogetherEachGetEveryPart) {
 TEST_F(Packing, OnlyPartsThatWereDamagedSinceArePackedAgain) {
   pack_all(new_folder().path());
   const std::vector<fs::path> files(fs::directory_iterator(machine()), {});
-  (std::fstream(files[0]).seekp(ObjectId::kSize + 2) << "damage").flush();
+  (std::fstream(files[0]).seekp(Part::kHeadBytes + 2) << "damage").flush();
   fs::resize_file(files[1], 0);
   fs::last_write_time(files[2], fs::file_time_type());  // As after a boot.
-  EXPECT_EQ(pack_all(new_folder().path()), 2);
+  fs::copy_file(files[3], files[4], fs::copy_options::overwrite_existing);
+  EXPECT_EQ(pack_all(new_folder().path()), 3);
   EXPECT_EQ(pack_all(new_folder().path()), 0);
 }
 

@@ -11,9 +11,13 @@
 namespace tickrec::uplink {
 
 struct Part {
+  // Its file has its name, its id, and then the object.
+  static constexpr size_t kNameBytes = 32;
+  static constexpr size_t kHeadBytes = kNameBytes + ObjectId::kSize;
+
   ObjectId id;
   uint64_t bytes = 0;  // Of the object.
-  std::string name;    // Of its file, which has its id and then the object.
+  std::string name;    // Of its file.
 };
 
 struct PartList {

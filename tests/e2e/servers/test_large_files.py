@@ -165,13 +165,18 @@ def test_a_killed_rooms_mark_is_sent_from_its_unsent_folder_alone_wherever_that_
     assert not machine.part_folders()
 
 
-def test_a_sender_says_so_if_a_part_is_nowhere(machine):
+def test_a_sender_says_so_if_a_part_has_rotted_and_the_next_room_packs_it_again(machine):
     kill_with_its_uplink(machine.start_in_an_outage())
     [folder] = machine.part_folders()
-    write_zeros(next(folder.iterdir()), 5)  # The cache has the same file.
+    part = next(folder.iterdir())  # The cache has the same file.
+    before = part.stat()
+    part.write_bytes(part.read_bytes()[:-6] + b"rotted")
+    os.utime(part, ns=(before.st_atime_ns, before.st_mtime_ns))
     machine.end_the_outage()
-    assert "removed from the unsent folder, or damaged" in machine.send_unsent(code=REFUSED).stderr
+    assert "is damaged on this machine" in machine.send_unsent(code=REFUSED).stderr
     assert not machine.cluster.json("marks")["marks"]
+    await_answer(machine.start())
+    machine.expect_whole_marks()
 
 
 def test_patches_and_changed_files_play_on_a_set_up_that_is_too_large_to_copy(servers):
