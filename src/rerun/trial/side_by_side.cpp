@@ -6,6 +6,9 @@
 namespace tickrec::rerun {
 namespace {
 
+// About ten seconds and 1 GB. A small game in Godot has 400,000.
+constexpr uint64_t kMostPartsToExplain = 1'000'000;
+
 // Once bytes are unexplained, each comparison walks both worlds whole. This much is walked for each
 // step, on average.
 constexpr uint64_t kWalkedBytesInStep = 8 * limits::kMiB;
@@ -77,7 +80,19 @@ void SideBySide::compare(const std::vector<types::Difference>& other_reasons) {
   types::Changes changes;
   add_changes(original_, changes);
   add_changes(patched_, changes);
-  types::Differences found = is_unsettled ? worlds_.compare() : worlds_.compare(std::move(changes));
+  // Messages come first. Once one differs the verdict stands, and values only explain it.
+  const bool only_explains = !other_reasons.empty() && files.empty() && !is_unsettled;
+  types::Differences found = only_explains
+                                 ? worlds_.name_some(std::move(changes), kMostPartsToExplain)
+                             : is_unsettled ? worlds_.compare()
+                                            : worlds_.compare(std::move(changes));
+  if (found.is_cut_short) {
+    report_.not_compared.push_back(
+        fmt::format("some of the state in step {}, since a message differs and the world has very "
+                    "many objects. "
+                    "'tickrec inspect' shows any part of it, with and without the patch",
+                    patched_.step()));
+  }
   if (is_unsettled) parts_ = found.parts;
   if (!files.empty() && (!found.values.empty() || found.unsettled)) {
     give_up_values(patched_.step(), {files.begin(), files.end()}, std::move(found), report_);

@@ -82,7 +82,8 @@ class WorldComparer {
       found = judge(is_late ? std::move(written) : find(changes));
       found.since_first_step = is_late;
       found.parts = walk_.graph.live_count();
-      if (compares_unreached_ && found.values.empty() && !found.unsettled) {
+      found.is_cut_short = found.parts > most_parts_;
+      if (compares_unreached_ && !found.is_cut_short && found.values.empty() && !found.unsettled) {
         found.unsettled = unreached_.compare(changes);
         if (found.unsettled) found.remedy = Differences::Remedy::kIgnoreUnreached;
       }
@@ -111,6 +112,8 @@ class WorldComparer {
     if (std::optional<std::string> moved = walk_.moved.uncompared()) return moved;
     return find_unlike_setting(walk_, lua_.states());
   }
+
+  void stop_walks_after(uint64_t parts) { most_parts_ = parts; }
 
   bool is_first() const { return walk_.is_first; }
 
@@ -220,8 +223,10 @@ class WorldComparer {
     if (changes && walk_.graph.update(*changes, compare)) return {};
     unreached_.start_afresh();
     walk_.begin(true);
-    walk_.graph.walk(compare,
-                     [this] { return walk_.difference_count() <= Differences::kMostListed; });
+    walk_.graph.walk(compare, [this] {
+      return walk_.difference_count() <= Differences::kMostListed &&
+             walk_.graph.live_count() <= most_parts_;
+    });
     return walk_.take_findings();
   }
 
@@ -277,6 +282,7 @@ class WorldComparer {
   std::optional<SwapComparison> swap_comparison_;
   bool has_skipped_walk_ = false;
   bool needs_full_walk_ = false;
+  uint64_t most_parts_ = UINT64_MAX;
 };
 
 }  // namespace
@@ -310,6 +316,11 @@ Differences Comparison::compare() { return state_->compare(std::nullopt); }
 
 Differences Comparison::compare(Changes changes) {
   return state_->is_first() ? compare() : state_->compare(std::move(changes));
+}
+
+Differences Comparison::name_some(Changes changes, uint64_t most_parts) {
+  state_->stop_walks_after(most_parts);
+  return compare(std::move(changes));
 }
 
 void Comparison::expect_end() { state_->expect_end(); }

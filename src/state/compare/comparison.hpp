@@ -51,6 +51,7 @@ struct Differences {
   std::vector<std::string> redefined;
   // Word for word, with pointers into the libraries read as symbols, now and at every call so far.
   bool are_alike = false;
+  bool is_cut_short = false;
   uint64_t parts = 0;  // How many a whole walk of these worlds has, which is what it costs.
 };
 
@@ -89,6 +90,9 @@ class Comparison {
   // The same answer, from only what either world has changed since the last call. Changes may be in
   // any order, and overlap.
   Differences compare(Changes changes);
+  // The last comparison, for worlds that are known to differ. It only names values, and stops after
+  // `most_parts`. If it did, `is_cut_short` is set.
+  Differences name_some(Changes changes, uint64_t most_parts);
   // Before the last comparison, which also looks at values that would have shown only later.
   void expect_end();
   // After the last comparison, if that found nothing: a library's setting that the builds have left

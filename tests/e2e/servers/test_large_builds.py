@@ -1,6 +1,6 @@
 """A large build is unpacked and decoded once, and linked once for most edits."""
 from harness import BIN, DIFFERS, run
-from workshop import edited
+from workshop import Workshop, edited, world
 
 SERVER = """
 #include <map>
@@ -73,3 +73,17 @@ def test_one_link_makes_the_same_library_as_two(servers):
     assert linked(source, "256 48") == linked(source, "rubbish") == (library, True)
     longer = edited(source, "/* more */", "+ __rdtsc()")
     assert linked(longer) == linked(longer, "")
+
+
+def test_a_message_gives_the_verdict_without_a_walk_of_very_many_objects(tmp_path):
+    source = world("Link* first = chain(); int hp = 100;",
+                   'if (n == 80) hp -= 2, tickrec_send(0, &hp, sizeof hp);',
+                   """struct Link { Link* next; };
+                   Link* chain(int links = 1'100'000, Link* last = nullptr) {
+                     while (links-- > 0) last = new Link{last};
+                     return last;
+                   }""")
+    report = Workshop(tmp_path).try_patch(source, "hp -= 2", "hp -= 1")
+    difference = report["first_difference"]
+    assert difference["step"] == 80 and difference["fields"][-1]["path"] == "outgoing message 0"
+    assert "since a message differs" in report["not_compared"][0]
