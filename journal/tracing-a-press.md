@@ -69,3 +69,7 @@ One run at f051a600, with this entry's kept changes but for TLS. It failed Tick,
 
 **What stands in the way of heavy rooms.** The slowest waited 5 to 9 s for their shortcut, and got no points in time. Their room's one core is nearly full, and must pack and send 15 MB for the shortcut, and about 6 for each point.
 Without a shortcut they would play up to two minutes of steps first. A later play fetches up to 31 MB, which takes 1 to 2 s beside rooms. So even with seven pieces a re-run takes 2.7 s or more.
+
+## Before the full size
+
+**The question.** The gateway's index is now on disk, recorders page sessions out, and a press goes first on a full core. Does `fleet.toml` still hold its gates on 100 machines, before 1,000 are borrowed?
