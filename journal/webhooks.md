@@ -37,6 +37,8 @@ So the status decides: an outage rests the whole hook and keeps the order, and a
 
 At 1,000 machines an event waits for the report that lets a gateway enrol its mark. In the flood it waits for the receiver, which can take at most 160 a second with eight at once.
 
+One budget is close. While the leader falls again and again, 99% of searches take 0.99 to 1.00 s with hooks and 0.94 to 0.96 without, for seeds 5 and 6. The budget is 1 s. Why hooks add to that was not looked into.
+
 ## What a record of faults showed
 
 A receiver's record of 343 presses and 186 changes, through twelve rounds of killed and paused gateways and keepers, lacked no event. It showed two other faults:

@@ -157,3 +157,16 @@ def test_only_operators_have_hooks_and_nobody_is_shown_a_secret(shared_cluster, 
         operator.json("POST", "hooks", {"url": receiver.url, **wrong}, 400)
     operator.json("DELETE", f"hooks/{added['id']}")
     assert operator.json("GET", "hooks")["hooks"] == []
+
+
+def test_a_restarted_gateway_sends_what_waited(make_cluster, receiver):
+    cluster = make_cluster(recorders=3, gateways=1)
+    hook = receiver.add_hook(cluster, "late")
+    receiver.answer("late", "hang")
+    [mark] = Recorded(cluster, 100, steps=200).marks
+    wait_until(lambda: receiver.requests("late"), "the event is on its way")
+    assert cluster.gateways[0].stop() == 0
+    receiver.answer("late", 204)
+    cluster.gateways[0].start()
+    assert receiver.wait_for("late", "mark.saved")[0]["mark"]["id"] == mark
+    wait_for_hook(cluster, hook, lambda each: each["waiting"] == 0)
