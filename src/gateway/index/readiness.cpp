@@ -10,6 +10,16 @@ namespace tickrec::gateway {
 namespace {
 
 constexpr auto kLongestCatchUp = 6s;  // For recorders that are known of, but say nothing at all.
+constexpr auto kLongestFirstListing = 30min;  // Enough for millions of marks.
+
+// Its marks seem to lack their copies there, and repair's grace is about to run out.
+bool is_in_long_first_listing(const Recorder& recorder, os::Time now) {
+  const os::Duration taken = now - recorder.last_up;
+  return recorder.has_reported() && !recorder.listed &&
+         recorder.listing == recorder.oldest_listing &&
+         now - recorder.last_heard < kSilence + recorder.slowed_by && taken > kGrace / 2 &&
+         taken < kLongestFirstListing;
+}
 
 }  // namespace
 
@@ -32,7 +42,12 @@ os::Task<> Readiness::watch() {
       started_ = loop_.now();
     }
     index_.check_presence(is_behind_());
-    doubt_.review(index_.fleet(), is_behind_());
+    const auto hides_copies = [this](const Recorder& recorder) {
+      return is_in_long_first_listing(recorder, loop_.now());
+    };
+    doubt_.review(index_.fleet(),
+                  is_behind_() ||
+                      std::ranges::any_of(index_.fleet().all() | std::views::values, hides_copies));
     check_contact();
     if (!index_.fleet().ring().empty()) first_heard_ = std::min(first_heard_, loop_.now());
     const bool was_caught_up = std::exchange(caught_up_, caught_up_ || enough_reported());
