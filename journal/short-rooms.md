@@ -66,3 +66,9 @@ Putting a trial off lost an unmarked short session under default settings, if it
 | Send the base after a second in line | That is the loop of the first table |
 | Leave the session to the machine's sender, by its rescue files | It frees the memory. But the sender packs and sends, which costs four times a trial, and the room would close as unsaved |
 | **Wait in line while the recorder answers, and give trials a recorder's priority** | Chosen. A waiting uplink keeps its world, so the line must move as fast as bases would. It has at most 256 rooms, and the next one sends its base |
+
+**Overload still collapses.** 27 rooms a second on eight cores, which other work shared at a load of up to 160, saved none of 45 presses. Recorders answered after their 4 s, so rooms packed and went to the disk, which took 16 GB.
+The build that put trials off was not run beside it, so it is not known how much of that is the waiting. At 10 a second on all cores, at a load of 35, every press was saved, and a room took 440 ms:
+178 in its own process, 113 in its uplink, 58 for its trial, 43 at recorders and gateways, and 51 in the driver and bots. Twelve cores allow 300 at 40 a second. The driver had 2,650 descriptors open beside about 230 rooms.
+
+The next steps are to count a recorder that is only late as no failure for a room that is just a recipe, and to write the rescue file of the first world without its zeroes.
