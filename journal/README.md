@@ -145,6 +145,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [A proof's plays come from one queue](spreading-a-proof.md)
 - [A patch's files are served beside the recording](changed-files.md)
 - [A quick loop on a large build](large-builds.md)
+- [Packing large builds and assets once](packing-once.md)
 - [Learning what a field means, for a rebase](learning-fields.md)
 - [One scheduler for all plays](scheduler.md)
 - [Verdicts from exact evidence](verdicts-by-graft.md)

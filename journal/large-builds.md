@@ -29,7 +29,8 @@ The same fix, with idle nodes added to the scene. The last world has 250 MB, abo
 | 360,000 | 74 s | 64 s | 7.7 GB | 7 s |
 
 Ten times the world takes under four times as long, and the profile has no search that grows with it. But naming the fields walks both worlds whole, at about 20 bytes of memory for each byte of such a world.
-Where a message has already given the verdict, that walk could be left out or start from the changed bytes. Why the last `inspect` is slower was not found.
+So where a message has already given the verdict, the walk stops after a million objects. The last world then took 45 s and 4.6 GB, where it took 75 s and 6.0 GB, at a load of about 70.
+It named the message and no field. The first has 410,000 objects, and keeps its fields. A walk that starts from the changed bytes would name them in any world. Why the last `inspect` is slower was not found.
 
 ## `inspect`
 

@@ -22,7 +22,8 @@ __attribute__((noipa)) void play(int frame) { sum += frame == 20 ? damage : 0; }
 int main(int count, char** paths) {
   for (int i = 1; i < count; ++i) {
     const int file = open(paths[i], O_RDONLY);
-    for (long size; (size = read(file, buffer, sizeof buffer)) > 0;) sum = 3 * sum + buffer[size / 2];
+    for (long size; (size = read(file, buffer, sizeof buffer)) > 0;)
+      sum = 3 * sum + buffer[size / 2];
     close(file);
   }
   FILE* const rules = fopen("rules", "r");
@@ -78,8 +79,8 @@ class Machine:
         self.cluster.wait_ready()
 
     def send_unsent(self, *flags, **how):
-        return run(BIN / "tickrec", "uplink", "--send-unsent", *flags, **how,
-                   env={**self.cluster.env, "TICKREC_CONFIG": str(self.cluster.folder / "room.toml")})
+        env = {**self.cluster.env, "TICKREC_CONFIG": str(self.cluster.folder / "room.toml")}
+        return run(BIN / "tickrec", "uplink", "--send-unsent", *flags, env=env, **how)
 
     def part_folders(self):
         return list(self.cluster.unsent.glob(".parts-*"))
