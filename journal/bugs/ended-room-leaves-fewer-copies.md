@@ -14,4 +14,4 @@ An uplink that waited would stay for as long as disks are full. A recorder that 
 **Cost.** Such sessions count as repairs that wait. As for all unmarked history, the job is only in gateways' memory: it goes if they all restart after the tight recorder has evicted the session or got room.
 Steps whose base all three recorders passed over have no copy to repair from. The recorders log them as evicted.
 
-**Test.** `TightDisksAndAnEndedRoom.*`. The first is the former expected failure, with a gateway added, since only gateways repair unmarked history.
+**Test.** `TightDisksAndAnEndedRoom.*`. The first is the former expected failure, with a gateway added, since only gateways repair unmarked history. `TightDisks.DISABLED_GetAnEndedRoomsStepsWithNoGateway` is the expected failure for what is left.

@@ -30,7 +30,7 @@ So the gap that was first seen did not come again, and 0.3.0 refuses as many on 
 In the one of those runs that was traced, the shares were 95% full, since no release had got through for 12 s at a time.
 Answered failed in all of the last column's runs, and 0.3.0 left as many presses unanswered. The shared refusal came after them, and has not been measured.
 
-**Still so.** When all recorders restart, a room takes the first three that answer, and gives each a base, though its own are back a moment later. On small disks that fills the shares.
+**Still so.** When all recorders restart, a room takes the first three that answer, and gives each a base, though its own are back a moment later. On small disks that fills the shares. It has no expected failure yet: that needs a flood in the simulation, since the real one is ruled by the computer's load.
 The refusal at 72% that 0.3.0 once gave has not been seen again, and was never traced. Two empty replacements among eight recorders make 75%, and a mark needs room on three.
 
 **Tests.** `HoldMaker.NorToAnyOfManyPressesThatWaitTogether`, and `HoldMaker.ABusyRecorderIsAskedAgainOnlyAsTheBudgetAllows` for the other side. `Marks.AFloodersBacklogIsRefusedWithoutAskingForEachPress`.

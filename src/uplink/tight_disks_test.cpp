@@ -42,6 +42,19 @@ TEST_F(TightDisks, GetTheBaseThatTheyPassedOverOnceTheyHaveRoom) {
   expect_rerun(pieces_on({"r0:1"}), {Step(0), room.step()}, {"r0:1"});
 }
 
+TEST_F(TightDisks, DISABLED_GetAnEndedRoomsStepsWithNoGateway) {
+  options.base_interval_s = 30;
+  recorder_options.budget_bytes = 200'000'000;
+  universe.storage("r0").capacity_bytes = 3'400'000;
+  start_all(3);
+  play(2min);
+  end();
+  kill_uplink();
+  universe.storage("r0").capacity_bytes = recorder_options.budget_bytes;
+  universe.run_for(5min);
+  expect_rerun(pieces_on({"r0:1"}), {Step(0), room.step()}, {"r0:1"});
+}
+
 // A gateway orders the copies of unmarked history.
 struct TightDisksAndAnEndedRoom : TightDisks {
   TightDisksAndAnEndedRoom() {

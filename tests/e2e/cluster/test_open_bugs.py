@@ -23,6 +23,8 @@ from harness import BIN, run
     ("gateway_test", "EarlyMoments.DISABLED_EditsGoOnHoweverManyThereAre"),
     ("gateway_test", "EarlyMoments.DISABLED_AMarkOfOneHoldThatLosesEveryCopy*"),
     ("recorder_test", "Bin.DISABLED_NewMarksFillTheShareThoughItHasOnlyLastCopies*"),
+    ("uplink_test", "TightDisks.DISABLED_GetAnEndedRoomsStepsWithNoGateway"),
+    ("uplink_test", "FirstBase.DISABLED_ThatIsMadeForAReaderCanBeFetchedAfterManyOthers"),
     ("ledger_test", "ForgottenPurge.DISABLED_DoesNotComeBackFromAnOldDisk"),
     ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
