@@ -28,7 +28,7 @@ export async function uploaded(patch: Blob): Promise<Blob> {
 
   const { missing } = await send<{ missing: number[] }>("POST", "uploads", {}, list);
   const sendRest = async () => {
-    for (let place; (place = missing.pop()) !== undefined; )
+    for (let place; (place = missing.pop()) !== undefined;)
       await send("POST", "uploads/parts", {}, partAt(place));
   };
   await Promise.all(Array.from({ length: AT_ONCE }, sendRest));

@@ -76,7 +76,8 @@ void PartStore::write(const ObjectId& hash, BytesView frame) {
   try {
     if (fs::create_directories(folder_)) fs::permissions(folder_, fs::perms::owner_all);
     // The disk may also have the index, so the folder never keeps more than it leaves.
-    if ((untrimmed_bytes_ += std::max(kLeastFileBytes, frame.size())) >= kBytesBetweenTrims) {
+    untrimmed_bytes_ += std::max(kLeastFileBytes, frame.size());
+    if (untrimmed_bytes_ >= kBytesBetweenTrims) {
       untrimmed_bytes_ = 0;
       trim_folder(folder_, std::min<uint64_t>(kMostBytes, fs::space(folder_).available));
     }
