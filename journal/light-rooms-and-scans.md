@@ -20,6 +20,9 @@ There, marks also went one step before anything was protected, which cost one sc
 A second run on 300 machines had 9 such steps, each in another room and none near its start. We take them for single escapes: a slow host made one step long, in a room whose looks had once met the stores at a step's end.
 So marks now count as found only if their step went on to another look, and only for 16 looks.
 
+A run on 100 calmer machines then had no such step in 3.6 million. It still failed the gate, with a p99.9 of 522 µs against 500. In its steps of over 0.5 ms, the game's own arithmetic ran 331 µs over at the median, against 74 in all steps, so the machines were slow just then.
+The varying look does not show in the cost: the two runs on 300 machines, before and after it, had a p99 of 345 and 339 µs.
+
 ## Figures
 
 Four rooms start together on one core of a shared computer, and play 45 steps. No step was unhashed.
