@@ -43,6 +43,7 @@ A backup in a folder keeps a file for each object. Users' scripts open its marks
 - The simulation's seed 23 packed a press that two recorders had taken and repair had given a third copy. Its room then withdrew it, and the note lived on.
   A note now ends when all its holds have, and claims name their holds, so that the room's next attempt keeps its own.
 - Only marks with all their copies were packed at first, and only from hot copies. In seeds 59 and 82 a store was emptied while the shares were full, so its marks could be neither copied back nor packed again.
+- In seed 228 a move for a large window went on for ever. Its copy took 1 kB more than its hold's bytes, crowded the target, and was dropped there. The target now enforces that limit, as it did the 90%.
 - A second model flipped a bit in every pack of one store. Re-runs mended only what they read, and the mark was lost once the other store was emptied too. Any damage now hurries the scrub.
 - `show` first listed the note among a mark's holds. `backup` would have waited for ever to copy it, in 0.3.0 too. No reader sees a note now.
 - Orders to pack first waited for the upload. A slow store would have timed them out, and halved the pace of real repairs. They now return at once.

@@ -16,6 +16,15 @@ double percent_of_share(const Recorder& recorder, unsigned percent) {
   return static_cast<double>(recorder.usage.share_bytes()) * percent / 100;
 }
 
+// A copy that crowded its new recorder would only be moved on again, or back.
+unsigned fullest_percent(const Recorder& from, const Recorder& to) {
+  if (from.nearly_full()) return kCrowdedPercent;
+  const double window_bytes =
+      std::max(from.usage.largest_window_bytes(), to.usage.largest_window_bytes());
+  const double left = kWindowsPercent - window_bytes / std::max(percent_of_share(to, 1), 1.0);
+  return static_cast<unsigned>(std::clamp<double>(left, 1, kCrowdedPercent));
+}
+
 // So few have room that an F8 may soon be refused, or that they get nearly all the marks.
 bool needs_balancing(const Index& index) {
   const std::vector<const Recorder*>& ring = index.fleet().ring();
@@ -145,13 +154,8 @@ class Balancer {
       // A released mark gets only what is left of a share, so that it costs no press a purge.
       const uint64_t taken_bytes =
           std::max(to->usage.held_bytes(), mark.is_binned() ? to->usage.all_held_bytes() : 0);
-      // A copy that crowded its new recorder would only be moved on again, or back.
       const double after_bytes = taken_bytes + arriving_bytes_[to] + bytes_of(mark);
-      const uint64_t wanted_bytes = from.nearly_full() ? 0
-                                                       : std::max(from.usage.largest_window_bytes(),
-                                                                  to->usage.largest_window_bytes());
-      return after_bytes <= percent_of_share(*to, kCrowdedPercent) &&
-             after_bytes + wanted_bytes <= percent_of_share(*to, kWindowsPercent) &&
+      return after_bytes <= percent_of_share(*to, fullest_percent(from, *to)) &&
              order_for(index_, mark, {from.id, to->id});
     });
     return found == candidates.end() ? nullptr : *found;
@@ -197,6 +201,7 @@ std::optional<RepairOrder> order_for(const Index& index, const Mark& mark, const
   if (from == nullptr || to == nullptr || !from->up() || !to->usable() || !to->roomy())
     return std::nullopt;
   RepairOrder order{{from, to, mark.batch()}, RepairOrder::Kind::kMoveHolds};
+  order.up_to_percent = fullest_percent(*from, *to);
   for (const KnownHold& hold : mark.holds) {
     if (!is_on(hold, *from) || !can_move(index, hold, *from, *to)) continue;
     order.holds.push_back(hold.id);

@@ -49,6 +49,21 @@ TEST_F(BalanceTest, NothingMovesToAShareThatItWouldCrowd) {
   EXPECT_EQ(moves().size(), 1);
 }
 
+// A copy takes a little more than its hold's bytes. One that crowded its target was dropped there,
+// and sent again for ever.
+TEST_F(BalanceTest, AMoveForALargeWindowTellsItsTargetToKeepRoomForOne) {
+  add_recorders(4);
+  const format::Hold hold = old_mark({0, 1, 2});
+  recorders[0].usage.set_held_bytes(700);
+  recorders[0].usage.set_largest_window_bytes(300);
+  const Move move = moves().at(mark_of(hold).id);
+  EXPECT_EQ(order_for(index, mark_of(hold), move).value().up_to_percent, 65);
+
+  recorders[0].usage.set_held_bytes(950);
+  report();
+  EXPECT_EQ(order_for(index, mark_of(hold), move).value().up_to_percent, kCrowdedPercent);
+}
+
 TEST_F(BalanceTest, NothingMovesToAShareThatIsNearlyCrowded) {
   add_recorders(4);
   old_mark({0, 1, 2});

@@ -19,6 +19,7 @@ struct RepairOrder : Burden {
   std::vector<HoldId> holds;
   std::vector<const Recorder*> keepers;
   protocol::RepairStep<Recorder>::Notes notes;
+  unsigned up_to_percent = 0;  // Of a move: how full it may make the target's share.
 };
 
 struct RepairPlan {

@@ -288,7 +288,7 @@ os::Task<os::Outcome<>> Repairer::give(const MarkId& mark, const RepairOrder& or
         return std::ranges::count(order.holds, hold.id) > 0 && hold.standing().machines() == 0;
       }));
   // Only the target knows what other gateways are sending it, and what the mark shares there.
-  if (order.kind == Kind::kMoveHolds) request.set_up_to_percent(kCrowdedPercent);
+  if (order.kind == Kind::kMoveHolds) request.set_up_to_percent(order.up_to_percent);
   if (!request.is_last_copy() && replaces_cold_store(order, *index_.marks().find(mark)))
     request.set_up_to_percent(kRoomyPercent);
   return dispatcher_.give(order, request);
