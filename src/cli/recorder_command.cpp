@@ -79,6 +79,7 @@ struct RunRecorder {
          .mark_share = settings.mark_share,
          .start_share = settings.start_share,
          .first_team = std::string(protocol::role_name(protocol::Role::kRoom)),
+         .paging = {.idle_bytes = settings.idle_memory_bytes},
          .copies = settings.copies,
          .cold = cold_options(settings, context.real(), client)},
         gatekeeper);

@@ -58,9 +58,10 @@ class Transfer {
  public:
   Transfer(os::Host& host, const std::vector<os::Address>& addresses,
            std::set<os::Address>& laggards, const std::vector<Wanted>& wanted,
-           os::Duration patience, os::Duration deference)
+           os::Duration patience, os::Duration deference, BytesView session)
       : host_(host),
         deference_(deference),
+        session_(session),
         laggards_(laggards),
         last_object_(host.loop.now()),
         renewal_(std::max(patience, kLeastRenewal)),
@@ -213,6 +214,7 @@ class Transfer {
     Request request{index, now};
     Fetch fetch;
     fetch.set_deference_ms(deference_ / 1ms);
+    fetch.set_session(Bytes(session_));
     uint64_t bytes = 0;
     for (auto& [place, item] : remaining_) {
       if (bytes >= room || request.places.size() == kRequestObjects) break;
@@ -275,6 +277,7 @@ class Transfer {
 
   os::Host& host_;
   os::Duration deference_;
+  const BytesView session_;
   std::set<os::Address>& laggards_;
   os::Time last_object_;  // Arrived, or else the transfer began.
   os::Duration renewal_;
@@ -319,7 +322,7 @@ os::Duration deference_of_mark(std::chrono::milliseconds age) {
 
 os::Task<std::vector<ObjectId>> Fetcher::fetch(std::vector<Wanted> wanted, Take take,
                                                os::Duration patience) {
-  Transfer transfer(host_, holders_, laggards_, wanted, patience, deference_);
+  Transfer transfer(host_, holders_, laggards_, wanted, patience, deference_, session_);
   co_return co_await transfer.run(std::move(take));
 }
 
@@ -328,7 +331,7 @@ os::Task<std::vector<Bytes>> Fetcher::fetch_what_is_left(std::vector<ObjectId> i
   const Take keep = [&](const format::Object& object) {
     contents.at(std::ranges::find(ids, object.id()) - ids.begin()) = object.content();
   };
-  Transfer transfer(host_, holders_, laggards_, want_each(ids), {}, deference_);
+  Transfer transfer(host_, holders_, laggards_, want_each(ids), {}, deference_, session_);
   co_await transfer.run(keep);
   if (transfer.missing_are_gone()) co_return contents;
   fail(Cause::kUnavailable, "a recorder that may have an object does not give it; try again later");

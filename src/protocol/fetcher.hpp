@@ -47,9 +47,14 @@ class Fetcher {
  public:
   using Take = std::function<void(format::Object)>;
 
-  // A busy holder lets others' requests pass this one's for `deference`.
-  Fetcher(os::Host& host, std::vector<os::Address> holders, os::Duration deference = {})
-      : host_(host), holders_(std::move(holders)), deference_(deference) {}
+  // A busy holder lets others' requests pass this one's for `deference`. Always give the `session`
+  // whose objects are wanted, or a holder that has paged it out cannot find them.
+  Fetcher(os::Host& host, std::vector<os::Address> holders, os::Duration deference = {},
+          Bytes session = {})
+      : host_(host),
+        holders_(std::move(holders)),
+        deference_(deference),
+        session_(std::move(session)) {}
 
   // Gives each distinct object to `take` as it arrives, roughly in the order wanted. Returns those
   // that no holder gave, which does not mean that they do not exist. `patience` is for objects that
@@ -69,6 +74,7 @@ class Fetcher {
   os::Host& host_;
   std::vector<os::Address> holders_;
   os::Duration deference_;
+  Bytes session_;
   std::set<os::Address> laggards_;
 };
 

@@ -89,7 +89,7 @@ class Holder {
  public:
   Holder(os::Host& host, Gateways& gateways, unsigned copies, uint32_t up_to_percent,
          const LocateSteps::Reply& located)
-      : fetcher_(host, addresses_of(located)),
+      : fetcher_(host, addresses_of(located), {}, located.session().id()),
         object_sender_(host, std::bind_front(&Fetcher::fetch_what_is_left, &fetcher_)) {
     order_.candidates.assign(located.holders().begin(), located.holders().end());
     order_.copies = copies;

@@ -104,7 +104,7 @@ struct Key {
 constexpr bool kServers = true;
 
 // clang-format off
-const std::array<Key, 32> kKeys{{
+const std::array<Key, 33> kKeys{{
     {{"gateways", "HOST:PORT of one or more gateways"},
      [](Settings& s, Text t) { s.gateways = addresses(t); }, Form::kList},
     {{"recorders", "HOST:PORT of a few recorders, through which marks and the rest are found"},
@@ -150,6 +150,8 @@ const std::array<Key, 32> kKeys{{
      [](Settings& s, Text t) { s.mark_share = number(t, 0.0, 1.0); }},
     {{"start_share", "Part of the unused share for marked sessions' starts (default: 1)", kServers},
      [](Settings& s, Text t) { s.start_share = number(t, 0.0, 1.0); }},
+    {{"idle_memory", "A recorder's memory for sessions that have ended (default: 50MB)", kServers},
+     [](Settings& s, Text t) { s.idle_memory_bytes = parse_size(t); }},
     {{"cold_after", "Age at which marks move to the cold stores, such as 30d (default: never)", kServers},
      [](Settings& s, Text t) { s.cold_after = parse_long_duration(t); }},
     {{"cold_store", "s3://BUCKET/FOLDER or a shared folder, for old marks", kServers},

@@ -36,6 +36,7 @@ struct Settings {
   uint64_t budget_bytes = 10'000'000'000;
   double mark_share = 0.5;
   double start_share = 1;
+  uint64_t idle_memory_bytes = 50'000'000;
 
   struct ColdStore {
     std::string place;  // Empty: there is none.

@@ -105,6 +105,44 @@ TEST_F(LargeBudget, PowerLossWhileAFileIsCutBackLosesNoMark) {
   expect_it_goes_on();
 }
 
+struct PagedLargeBudget : LargeBudget {
+  PagedLargeBudget() {
+    machine.options.paging = {.idle_bytes = 0, .least_stay = 200ms};
+    machine.restart();
+    record(20 * kMB);
+    universe.run_for(3s);
+    EXPECT_GT(machine.counter("paged_out_sessions"), 300);
+  }
+};
+
+TEST_F(PagedLargeBudget, ADiskThatSomethingElseFillsIsCompactedWithNoRoomToSpare) {
+  machine.storage.capacity_bytes = machine.storage.used_bytes();
+  expect_it_goes_on();
+}
+
+TEST_F(PagedLargeBudget, PowerLossWhileAFileIsCutBackLosesNoMark) {
+  machine.storage.capacity_bytes = machine.storage.used_bytes();
+  for (int round = 0; round < 60; ++round) {
+    universe.run_for(round * 2ms);
+    machine.lose_power();
+  }
+  expect_it_goes_on();
+}
+
+TEST_F(PagedLargeBudget, ALoweredBudgetIsReachedAndKept) {
+  machine.options.budget_bytes = machine.usage().used_bytes() / 100 * 60;
+  machine.restart();
+  ASSERT_TRUE(
+      eventually([&] { return machine.usage().used_bytes() <= machine.options.budget_bytes; }));
+  machine.storage.peak_bytes = 0;
+  expect_it_goes_on();
+  EXPECT_LE(machine.storage.peak_bytes, machine.options.budget_bytes);
+}
+
+TEST(Scrub, LeavesMostOfAnyDisksTimeToMarks) {
+  EXPECT_GE(calm_scrub_time_per_byte(4'000'000 * kMB) * 50 * kMB, 1s);
+}
+
 TEST(Scrub, ReadsALargeDiskWithinSixHours) {
   constexpr int64_t kLiveBytes = 500'000 * kMB;
   EXPECT_LE(calm_scrub_time_per_byte(kLiveBytes) * kLiveBytes, 6h);

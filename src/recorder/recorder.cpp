@@ -260,7 +260,7 @@ class Recorder::Service {
     store_.emplace(data_host_, options_.data, options_.budget_bytes, options_.mark_share,
                    options_.tombstone_recency);
     store_->reclaimer.set_start_share(options_.start_share);
-    co_await store_->open();
+    co_await store_->open(options_.paging);
     store_->teams.expect(options_.first_team);
     Member::Others others{[this] { return directory_->others(); },
                           [this] { return directory_->staying(); },
@@ -388,6 +388,7 @@ class Recorder::Service {
 
   Answer<protocol::Store> store(Caller caller, protocol::Store request) {
     check(caller, request);
+    const Pager::Use use = co_await store_->pager.use(SessionId(request.session().id()));
     if (draining() && request.ended()) {
       store_->history.end(SessionId(request.session().id()));
     }
@@ -443,6 +444,7 @@ class Recorder::Service {
     const bool is_new_mark = request.hold().purpose() == format::Hold::WINDOW && !request.repair();
     if (is_new_mark && options_.on_press) options_.on_press();
     const HoldId hold(request.hold().id());
+    const Pager::Use use = co_await store_->pager.use(session);
     if (!request.saved_window().empty())
       enroller_->note_saved(MarkId(request.hold().mark().id()), HoldId(request.saved_window()));
     Answer<protocol::Keep> keeping = store_->keep(std::move(request));
@@ -478,6 +480,7 @@ class Recorder::Service {
 
   Answer<protocol::Remake> remake(Caller caller, protocol::Remake request) {
     receive(request);
+    const Pager::Use use = co_await store_->pager.use(SessionId(request.session().id()));
     os::Scope beside(host_.loop);
     if (request.is_awaited()) {
       beside.spawn(awaited_.note_until_cancelled());
@@ -543,10 +546,15 @@ class Recorder::Service {
     const std::chrono::milliseconds deference(request.deference_ms());
     if (protocol::kPeopleAndViewers.has(caller.role) && deference <= kDeferenceOfNewMarks)
       awaited_.note();
+    Pager::Use use;
+    if (!request.session().empty()) use = co_await store_->pager.use(SessionId(request.session()));
     std::vector<Bytes> contents = co_await fetches_.pass(
         store_->objects.read(to_ids<ObjectId>(request.ids())), deference, caller.gives_up);
     if (std::ranges::any_of(contents, &Bytes::empty))
       contents = co_await cold_->fill(to_ids<ObjectId>(request.ids()), std::move(contents));
+    for (int i = 0; request.session().empty() && i < request.ids_size(); ++i) {
+      if (contents[i].empty()) require_not_paged_out(ObjectId(request.ids(i)));
+    }
     protocol::Fetch::Reply reply;
     for (Bytes& content : contents) {
       served_bytes_ += content.size();
@@ -555,10 +563,18 @@ class Recorder::Service {
     co_return reply;
   }
 
+  // Rule 50. A program of 0.3.0 names no session, and relies on its listing to have paged it in.
+  void require_not_paged_out(const ObjectId& id) const {
+    const StoredObject* object = store_->objects.find(id);
+    if (store_->catalogue.out_count() == 0 || (object != nullptr && !object->placed())) return;
+    fail(Cause::kUnavailable, "object {} may be paged out; try again, or upgrade this program", id);
+  }
+
   Answer<protocol::ListPieces> pieces(Caller caller, protocol::ListPieces request) {
     const SessionId session(request.session());
     caller.require_writer_of(session, protocol::kReaders);
     require_session_key(caller, session, request.session_key());
+    const Pager::Use use = co_await store_->pager.use(session);
     if (caller.role != protocol::Role::kRoom)
       co_await remaker_->make_first_base(session, format::to_range(request.steps()));
     protocol::ListPieces::Reply reply =
@@ -574,6 +590,7 @@ class Recorder::Service {
     const std::chrono::milliseconds wait(request.shortcut_wait_ms());
     const os::Time deadline = host_.loop.now() + std::min(wait, kLongestShortcutWait);
     for (;;) {
+      const Pager::Use use = co_await store_->pager.use(mark);
       co_await store_->verify(store_->holds.of_mark(mark));
       protocol::ListHolds::Reply reply = list_holds(*store_, mark, host_.loop.now());
       if (request.arriving_splits_will_do()) add_arriving_splits(*store_, mark, reply);
@@ -602,7 +619,8 @@ class Recorder::Service {
   Answer<protocol::WeighMarks> weigh(Caller, protocol::WeighMarks request) {
     const std::vector<MarkId> marks = to_ids<MarkId>(request.marks());
     protocol::WeighMarks::Reply reply;
-    reply.set_bytes(store_->holds.weigh({marks.begin(), marks.end()}));
+    std::set<MarkId> each(marks.begin(), marks.end());
+    reply.set_bytes(co_await store_->weigh(std::move(each)));
     co_return reply;
   }
 
@@ -641,6 +659,7 @@ class Recorder::Service {
     if (!member_->is_in_touch()) co_await member_->require_in_touch();
     require_working_disk();
     const std::vector<HoldId> ids = to_ids<HoldId>(request.holds());
+    const Pager::Uses uses = co_await store_->pager.use(ids);
     co_await store_->verify(ids);
     require_open();  // Its drain may be called safe on the strength of the copy that is to go.
     protocol::ConfirmHolds::Reply reply;
@@ -673,10 +692,10 @@ class Recorder::Service {
   Answer<protocol::WhichHolds> which_holds(Caller, protocol::WhichHolds request) {
     require_working_disk();
     require_unfenced();
-    co_return count_holds(request);
+    co_return co_await count_holds(std::move(request));
   }
 
-  protocol::WhichHolds::Reply count_holds(const protocol::WhichHolds& request) const {
+  Answer<protocol::WhichHolds> count_holds(protocol::WhichHolds request) {
     protocol::WhichHolds::Reply reply;
     *reply.mutable_recorder() = info_;
     *reply.mutable_usage() = usage();
@@ -684,11 +703,11 @@ class Recorder::Service {
     reply.set_draining(draining());
     reply.set_uptime_ms(uptime_ms());
     for (const HoldId& id : to_ids<HoldId>(request.holds())) {
-      const Copy* copy = store_->holds.find(id);
-      if (copy != nullptr && copy->counts()) reply.add_holds(id.bytes());
+      const std::optional<Holds::Glance> copy = store_->holds.glance(id);
+      if (copy && copy->counts) reply.add_holds(id.bytes());
     }
-    add_packings(*store_, request, reply);
-    return reply;
+    co_await add_packings(*store_, request, reply);
+    co_return reply;
   }
 
   Answer<protocol::CopyHolds> copy_holds(Caller, protocol::CopyHolds order) {

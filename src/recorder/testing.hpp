@@ -167,6 +167,7 @@ class World {
   }
   void store(const Machine& machine, const Room& room, const std::vector<Piece>& pieces,
              bool ended = false) {
+    note_owner(room, pieces);
     protocol::Store request = store_of(room, pieces);
     request.set_ended(ended);
     EXPECT_EQ(client.run(object_sender.deliver(machine.address(), request)).missing_size(), 0);
@@ -180,6 +181,7 @@ class World {
   }
 
   Keep keep_of(const Room& room, const std::vector<Piece>& pieces) {
+    note_owner(room, pieces);
     Keep request;
     format::Hold& hold = *request.mutable_hold();
     hold.set_id(client.host().random.id<HoldId>().bytes());
@@ -228,6 +230,7 @@ class World {
   bool serves(const Machine& machine, const Pieces& pieces) {
     protocol::Fetch request;
     for (const Piece& piece : pieces) request.mutable_ids()->MergeFrom(piece.objects());
+    if (!request.ids().empty()) request.set_session(owners_[*request.ids().rbegin()]);
     const protocol::Fetch::Reply reply = ask(machine, request);
     for (int i = 0; i < request.ids_size(); ++i) {
       if (reply.objects(i) != contents.at(ObjectId(request.ids(i)))) return false;
@@ -293,6 +296,13 @@ class World {
   }
 
  private:
+  void note_owner(const Room& room, const std::vector<Piece>& pieces) {
+    for (const Piece& piece : pieces) {
+      for (const Bytes& object : piece.objects()) owners_[object] = room.info.id();
+    }
+  }
+
+  std::map<Bytes, Bytes> owners_;  // The last session to name each object.
   std::deque<Machine> machines_;
 };
 

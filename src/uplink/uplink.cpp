@@ -256,7 +256,7 @@ class Uplink::Parts {
       if (contents.back().empty()) elsewhere.push_back({id});
     }
     if (elsewhere.empty()) co_return contents;
-    protocol::Fetcher fetcher(session_.host, pool_.used());
+    protocol::Fetcher fetcher(session_.host, pool_.used(), {}, session_.info.id());
     const protocol::Fetcher::Take take = [&](const format::Object& object) {
       contents.at(std::ranges::find(ids, object.id()) - ids.begin()) = object.content();
     };

@@ -159,7 +159,7 @@ std::shared_ptr<rerun::WorldFile> WorldMaker::take_file(uint64_t world_bytes) {
 
 os::Task<> WorldMaker::make(World& world, const MakeChunks& request) {
   const format::SessionInfo& session = request.session();
-  protocol::Fetcher fetcher(real_.host(), {request.recorder()});
+  protocol::Fetcher fetcher(real_.host(), {request.recorder()}, {}, session.id());
   std::vector<ObjectId> ids(1, ObjectId(session.build()));
   const std::vector<format::Object> root = co_await fetcher.fetch_all(ids);
   const format::BuildManifest build =

@@ -242,6 +242,8 @@ void Audit::check_usage() {
     };
     if (recorder.usage().archive().bytes() > 0) referee_.reach("tombstones were archived");
     if (counted("evicted_bytes")) referee_.reach("evicted");
+    if (counted("paged_out_sessions")) referee_.reach("paged out");
+    if (counted("paged_in_sessions")) referee_.reach("paged in");
     if (counted("mended_holds")) referee_.reach("a damaged copy was mended");
   }
 }

@@ -95,7 +95,7 @@ class Examiner {
     for (const format::Piece& piece : hold.pieces()) protocol::want(objects, piece);
     std::erase_if(objects, [&](const auto& object) { return read_.contains(object.id); });
     const protocol::Fetcher::Take note = [&](const auto& object) { read_.insert(object.id()); };
-    protocol::Fetcher fetcher(process_.host(), {recorder});
+    protocol::Fetcher fetcher(process_.host(), {recorder}, {}, hold.session().id());
     return process_.run(fetcher.fetch(objects, note)).empty();
   }
 

@@ -131,7 +131,7 @@ os::Task<> Engineer::fetch_and_replay(const FakeRoom& room, format::WindowPlan p
   const protocol::Fetcher::Take keep = [&](const format::Object& object) {
     objects[object.id()] = object.content();
   };
-  protocol::Fetcher fetcher(host_, addresses);
+  protocol::Fetcher fetcher(host_, addresses, {}, room.start().session.bytes());
   const auto missing = co_await fetcher.fetch(wanted, keep);
   if (!missing.empty()) fail(Cause::kUnavailable, "{} of its objects are missing", missing.size());
   check_replay(referee_, room, plan, objects, host_.random);

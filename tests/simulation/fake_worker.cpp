@@ -37,7 +37,7 @@ os::Task<> FakeWorker::keep_calling(protocol::Attend attend, os::Address recorde
 os::Task<MakeChunks::Reply> FakeWorker::make(MakeChunks request) {
   MakeChunks::Reply reply;
   if (!request.wants_hash() && request.chunks().empty()) co_return reply;
-  protocol::Fetcher fetcher(host_, {request.recorder()});
+  protocol::Fetcher fetcher(host_, {request.recorder()}, {}, request.session().id());
   const std::vector<ObjectId> build(1, ObjectId(request.session().build()));
   const auto fetched = co_await os::attempt(fetcher.fetch_all(build));
   if (!fetched) fail(Cause::kSystem, "it has no build");

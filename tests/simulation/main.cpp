@@ -39,6 +39,8 @@ int main(int argc, char** argv) {
       "--cold", [&] { scenario = simulation::run_cold_stores; }, "Marks move to cold stores");
   app.add_flag_callback(
       "--index", [&] { scenario = simulation::run_spoiled_indexes; }, "Saved indexes go bad");
+  app.add_flag_callback(
+      "--paging", [&] { scenario = simulation::run_paging; }, "Idle sessions leave memory at once");
   simulation::fleet::Plan plan;
   CLI::Option* const fleet = app.add_option(
       "--fleet", plan.machines, "A census of so many small machines, on which packets are dear");

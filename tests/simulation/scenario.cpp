@@ -28,6 +28,7 @@ struct Pace {
   bool full_bins = false;  // No other mark is then released, since it might keep one copy only.
   bool young_rooms = false;
   bool spoils_indexes = false;
+  bool brief_rooms = false;
   double timings_factor = 1;  // As in Universe.
 };
 
@@ -79,6 +80,8 @@ class Scenario {
 
   void act() {
     if (pace_.spoils_indexes && random_.chance(0.04)) return index_spoiler_.strike();
+    if (pace_.brief_rooms && random_.chance(pace_.changes ? 0.04 : 0.15))
+      return end_a_marked_room();
     if (pace_.changes && random_.chance(0.86)) return change_something();
     if (pace_.young_rooms && random_.chance(0.4)) return trouble_the_young();
     if (!studio_.buckets.empty() && random_.chance(0.12)) return saboteur_.strike_at_cold_store();
@@ -101,6 +104,13 @@ class Scenario {
   static os::Task<> stop_when_done(sim::Process& process, uplink::Uplink& uplink) {
     const bool is_done = co_await uplink.finished();
     if (is_done) process.pause();
+  }
+
+  void end_a_marked_room() {
+    Room*& room = live_[random_.below(live_.size())];
+    press(*room);
+    room->game->end(Phase::kExited);
+    room = &open_room();
   }
 
   void trouble_the_young() {
@@ -472,6 +482,34 @@ Verdict run_varied_timers(uint64_t seed) {
     return drawn;
   };
   const Pace pace{.rounds = 2, .between_events = 300ms, .changes = true, .timings_factor = 8};
+  return Scenario(seed, shape, pace).run();
+}
+
+Verdict run_paging(uint64_t seed) {
+  const Pace pace{.rounds = 2,
+                  .between_events = seed % 4 == 1 ? 300ms : 1200ms,
+                  .races = seed % 4 == 2,
+                  .changes = seed % 4 == 1,
+                  .full_bins = seed % 8 == 3,
+                  .brief_rooms = true};
+  const auto shape = [&](sim::SeededRandom& random) {
+    Shape drawn = small_shape(random);
+    drawn.paging = {.idle_bytes = random.chance(0.7) ? 0 : random.below(50'000),
+                    .least_stay = random.chance(0.5) ? 0s : random.up_to(5s)};
+    if (pace.races || pace.full_bins) {
+      drawn.full_disks = pace.races;
+      drawn.budget_bytes = Shape().budget_bytes;
+    }
+    if (pace.full_bins) drawn.mark_share = 0.5;
+    if (seed % 8 == 7) {
+      drawn.cold_copies = {2, 1};
+      drawn.cold_after = 1s + random.up_to(20s);
+    }
+    if (pace.changes && random.chance(0.5)) drawn.ledger.bin_time = 10s + 1s * random.below(80);
+    if (random.chance(0.3)) drawn.tombstone_recency = 8s;
+    if (random.chance(0.5)) drawn.small_fleet = 0;
+    return drawn;
+  };
   return Scenario(seed, shape, pace).run();
 }
 

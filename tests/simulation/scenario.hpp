@@ -35,6 +35,10 @@ Verdict run_with_delegates(uint64_t seed);
 // As the first, but marks soon move to one cold store or two, which have faults of their own.
 Verdict run_cold_stores(uint64_t seed);
 
+// Rooms are brief, and recorders page every session out as soon as it is idle. The seed also picks
+// one of the kinds of work above.
+Verdict run_paging(uint64_t seed);
+
 // One round with 1,000 recorders.
 Verdict run_large_studio(uint64_t seed);
 

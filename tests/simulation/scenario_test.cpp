@@ -134,6 +134,18 @@ TEST_F(Simulation, MarksInColdStoresKeepEveryRule) {
   EXPECT_THAT(unreached, IsEmpty());
 }
 
+TEST_F(Simulation, SessionsThatArePagedOutKeepEveryRule) {
+  std::map<std::string, uint64_t> reached;
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    const Verdict verdict = run_paging(seed);
+    EXPECT_THAT(verdict.violations, IsEmpty()) << "see: tickrec-simulate --paging --trace " << seed;
+    for (const auto& [situation, times] : verdict.reached) reached[situation] += times;
+  }
+  for (const char* situation : {"paged out", "paged in", "evicted", "released", "widened",
+                                "a hold was repaired", "a spare copy was dropped"})
+    EXPECT_GT(reached[situation], 0) << situation;
+}
+
 TEST_F(Simulation, ASeedRepeatsExactly) {
   const uint64_t fingerprint = run_small_studio(7).fingerprint;
   EXPECT_EQ(fingerprint, run_small_studio(7).fingerprint);

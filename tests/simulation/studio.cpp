@@ -53,6 +53,7 @@ void Studio::add_recorder(unsigned machine_number, unsigned port) {
       .data = fmt::format("/recorder{}", port),
       .budget_bytes = shape.budget_bytes,
       .mark_share = shape.mark_share,
+      .paging = shape.paging,
       .tombstone_recency = shape.tombstone_recency,
       .small_fleet = shape.small_fleet,
       .largest_without_delegates = shape.largest_without_delegates,

@@ -22,6 +22,7 @@ struct Shape {
   uint64_t budget_bytes = 1'000'000;
   double mark_share = 0.5;
   os::Duration tombstone_recency = protocol::kTombstoneRecency;
+  recorder::PagingOptions paging;
   ledger::Options ledger;
   os::Path gateway_data;  // Empty: a gateway forgets all when it restarts.
   gateway::MemoryLimits gateway_memory;

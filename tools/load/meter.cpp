@@ -116,7 +116,7 @@ os::Task<> Meter::count_recorders_totals() {
     for (const auto& [id, now] : readings_.back().status.counters) {
       for (const auto& [name, total] : now.totals) {
         const double grown = growth(total_of(last_counters_[id], name), total);
-        if (name == "evicted_bytes" || name == "copied_holds")
+        if (name == "evicted_bytes" || name == "copied_holds" || name == "paged_out_sessions")
           run_.findings.cluster.add(name, grown);
         if (name.starts_with("written_")) run_.findings.cluster.add(run_.by_phase(name), grown);
       }

@@ -135,6 +135,7 @@ Json make_report(const RunFacts& facts, const std::vector<Part>& parts) {
   Tally total = all.total();
   total.spreads["repair_ms"];
   total.add("evicted_bytes", 0);
+  total.add("paged_out_sessions", 0);
   total.peak("peak_disk_mb", 0);
   total.peak("peak_recorder_memory_mb", 0);
 

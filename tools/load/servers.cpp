@@ -55,6 +55,8 @@ void Server::launch() {
           .option("--cold-store", run_.first_cold_store().string())
           .option("--second-cold-store", run_.second_cold_store().string());
     }
+    if (const double idle_mb = run_.workload.cluster.idle_memory_mb; idle_mb >= 0)
+      launch.option("--idle-memory", std::llround(idle_mb * kMb));
   }
   launch.log = log();
   launch.group = group_;

@@ -138,6 +138,7 @@ void read_cluster(Section& in, Workload::Cluster& cluster) {
     in.reject("zone_round_trip_ms", "needs two zones or more");
   in.number("budget_mb", cluster.budget_mb, 1, 1e9);
   in.number("mark_share", cluster.mark_share, 0, 1);
+  in.number("idle_memory_mb", cluster.idle_memory_mb, 0, 1e6);
   in.number("prefill_percent", cluster.prefill_percent, 0, 100);
   in.integer("cold_after_s", cluster.cold_after_s, 0, kWeekS);
   if (cluster.recorders > cluster.machines)

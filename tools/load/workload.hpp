@@ -111,6 +111,7 @@ struct Workload {
     double zone_round_trip_ms = 0;
     double budget_mb = 2000;
     double mark_share = 0.5;
+    double idle_memory_mb = -1;  // The recorders' own default.
     double prefill_percent = 0;
     uint64_t cold_after_s = 0;
   } cluster;

@@ -41,6 +41,7 @@ struct LocatedSteps {
   std::vector<Piece> pieces;
   std::vector<os::Address> holders;
   unsigned silent_recorders = 0;
+  Bytes session;
 };
 
 os::Task<LocatedSteps> locate_held(Backend backend, Caller caller, std::string mark) {
@@ -48,6 +49,7 @@ os::Task<LocatedSteps> locate_held(Backend backend, Caller caller, std::string m
   locate.set_mark(mark);
   const LocateMark::Reply located = co_await backend.gateway.ask(caller, locate);
   LocatedSteps recording{located.holds(0).mark(), format::window_of(located.holds(0))};
+  recording.session = recording.mark.session();
   for (const format::Hold& hold : located.holds()) {
     if (hold.has_steps()) recording.steps = recording.steps.spanning(format::window_of(hold));
     recording.pieces.insert(recording.pieces.end(), hold.pieces().begin(), hold.pieces().end());
@@ -71,6 +73,7 @@ os::Task<LocatedSteps> locate_kept(Backend backend, Caller caller, std::string s
   *locate.mutable_steps() = format::to_steps(steps);
   locate.set_every_piece(true);
   const LocateSteps::Reply located = co_await backend.gateway.ask(caller, locate);
+  recording.session = located.session().id();
   recording.silent_recorders = located.silent_holders();
   recording.pieces.assign(located.pieces().begin(), located.pieces().end());
   for (const RecorderInfo& holder : located.holders())
@@ -106,7 +109,7 @@ os::Task<Reports> fetch_reports(Backend backend, const LocatedSteps& recording) 
   const Fetcher::Take take = [&](const format::Object& object) {
     reports.fetched.push_back(format::parse<format::Report>(object.content(), "a report"));
   };
-  Fetcher fetcher(backend.host, recording.holders);
+  Fetcher fetcher(backend.host, recording.holders, {}, recording.session);
   const std::vector<ObjectId> missing = co_await fetcher.fetch(std::move(wanted), take);
   reports.is_all = missing.empty();
   co_return reports;
@@ -158,8 +161,8 @@ os::Task<Json> null_unless_soon(os::Loop& loop, os::Task<Json> finding) {
   co_return finished && finished->outcome ? std::move(*finished->outcome) : Json();
 }
 
-Answer fetch_image(Backend backend, std::vector<os::Address> holders, ObjectId id) {
-  Fetcher fetcher(backend.host, std::move(holders));
+Answer fetch_image(Backend backend, std::vector<os::Address> holders, Bytes session, ObjectId id) {
+  Fetcher fetcher(backend.host, std::move(holders), {}, std::move(session));
   const std::vector<ObjectId> ids(1, id);
   const format::Object image = (co_await fetcher.fetch_all(ids)).front();
   http::Response response{200, format::image_type(image.content()).media_type, image.content()};
@@ -172,7 +175,7 @@ Answer get_thumbnail(Backend backend, Request request) {
   const Piece* best = thumbnail_of(recording.mark, recording.pieces);
   if (best == nullptr) fail(Cause::kNotFound, "this mark has no screenshot");
   const ObjectId image(best->objects(1));
-  co_return co_await fetch_image(backend, recording.holders, image);
+  co_return co_await fetch_image(backend, recording.holders, recording.session, image);
 }
 
 // A session's recorders include the holders of its marks.
@@ -184,7 +187,8 @@ Answer get_image(Backend backend, Request request) {
   std::vector<os::Address> holders;
   for (const RecorderInfo& holder : described.summary().recorders())
     holders.push_back(holder.address());
-  co_return co_await fetch_image(backend, std::move(holders), image);
+  co_return co_await fetch_image(backend, std::move(holders), described.summary().session().id(),
+                                 image);
 }
 
 // A worker takes what is empty for absent, and would report on the recorded build with no check.

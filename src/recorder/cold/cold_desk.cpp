@@ -127,6 +127,7 @@ os::Task<std::vector<Bytes>> ColdDesk::read(std::vector<ObjectId> ids) {
 }
 
 os::Task<Hold> ColdDesk::find_hold(MarkId mark, HoldId id) {
+  const Pager::Use use = co_await surroundings_.use(mark);
   const protocol::ListHolds::Reply here = co_await surroundings_.holds_of(mark);
   std::optional<Hold> found;
   for (const Hold& stored : here.holds()) {
@@ -141,6 +142,7 @@ os::Task<Hold> ColdDesk::find_hold(MarkId mark, HoldId id) {
 }
 
 os::Task<protocol::ConfirmPacks::Reply> ColdDesk::answer(protocol::ConfirmPacks question) {
+  const Pager::Use use = co_await surroundings_.use(MarkId(question.mark()));
   const protocol::ListHolds::Reply here = co_await surroundings_.holds_of(MarkId(question.mark()));
   const auto stored = std::ranges::find(here.holds(), question.note(), &Hold::id);
   const auto is_covered = [&](const Bytes& id) { return protocol::covers(stored->packing(), id); };

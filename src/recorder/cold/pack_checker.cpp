@@ -163,6 +163,7 @@ os::Task<> PackChecker::check_pack(ColdStore& store, SharedNote open, int pack) 
 os::Task<> PackChecker::raise_alarm(SharedNote open) {
   wary_for_ = kPacksAfterDamage;
   alarmed_.notify();
+  const Pager::Use use = co_await surroundings_.use(open->mark);
   const protocol::ListHolds::Reply here = co_await surroundings_.holds_of(open->mark);
   for (const format::Hold& hold : here.holds()) {
     if (!hold.has_packing()) continue;
@@ -173,6 +174,7 @@ os::Task<> PackChecker::raise_alarm(SharedNote open) {
 
 // Listing a mark opens its notes, and so brings in its other cold store.
 os::Task<Objects> PackChecker::gather(MarkId mark, std::vector<ObjectId> ids) {
+  const Pager::Use use = co_await surroundings_.use(mark);
   const protocol::ListHolds::Reply here = co_await surroundings_.holds_of(mark);
   for (const format::Hold& hold : here.holds()) {
     if (hold.has_packing()) co_await os::attempt(notes_.open(hold.pieces(0)));
@@ -190,7 +192,7 @@ os::Task<Objects> PackChecker::gather(MarkId mark, std::vector<ObjectId> ids) {
   for (const os::Address& holder : holders)
     listings.add(true, protocol::call(host_, holder, question, kPeerTimeout));
   while (listings.pending() > 0) co_await listings.next();
-  protocol::Fetcher fetcher(host_, std::move(holders));
+  protocol::Fetcher fetcher(host_, std::move(holders), {}, use.session().bytes());
   co_return co_await fetcher.fetch_all(std::move(ids));
 }
 
@@ -230,6 +232,7 @@ os::Task<> PackChecker::scrub() {
 }
 
 os::Task<> PackChecker::scrub(MarkId mark, uint64_t round) {
+  const Pager::Use use = co_await surroundings_.use(mark);
   const protocol::ListHolds::Reply here = co_await surroundings_.holds_of(mark);
   for (const format::Hold& hold : here.holds()) {
     ColdStore* const store = find(stores_, hold.packing().store());

@@ -94,6 +94,7 @@ os::Task<> Packer::pack(protocol::PackHolds order) {
   ColdStore* const store = find(stores_, order.store());
   if (store == nullptr || !store->is_well() || !store->usage().refusal().empty()) co_return;
   const MarkId mark(order.mark());
+  const Pager::Use use = co_await surroundings_.use(mark);
   const protocol::ListHolds::Reply here = co_await surroundings_.holds_of(mark);
   const protocol::ListHolds::Reply unpacked = co_await desk_.unpack(here);
   cold::Note note;

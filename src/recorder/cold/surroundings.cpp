@@ -13,6 +13,7 @@ constexpr size_t kMostPurgesRead = 5000;
 constexpr size_t kTombstonesAskedAtOnce = 256;
 
 os::Task<protocol::ListHolds::Reply> holds_of(Store& store, MarkId mark) {
+  const Pager::Use use = co_await store.pager.use(mark);
   co_await store.verify(store.holds.of_mark(mark));
   protocol::ListHolds::Reply here;
   for (const HoldId& id : store.holds.of_mark(mark)) {
@@ -23,9 +24,24 @@ os::Task<protocol::ListHolds::Reply> holds_of(Store& store, MarkId mark) {
   co_return here;
 }
 
+bool has_paged_note(const Store& store, const MarkId& mark) {
+  const Row* row = store.catalogue.find(mark);
+  return row != nullptr && std::ranges::any_of(row->holds, [&](const Row::Hold& hold) {
+           return hold.mark == mark && hold.purpose == format::Hold::PACKED && !hold.has_ended;
+         });
+}
+
 std::optional<MarkId> mark_after(const Store& store, const MarkId& mark) {
-  const auto next = store.holds.by_mark().upper_bound(mark);
-  return next == store.holds.by_mark().end() ? std::nullopt : std::optional(next->first);
+  std::optional<MarkId> first;
+  if (const auto next = store.holds.by_mark().upper_bound(mark);
+      next != store.holds.by_mark().end())
+    first = next->first;
+  const auto& paged = store.catalogue.by_mark();
+  for (auto next = paged.upper_bound(mark); next != paged.end() && (!first || next->first < *first);
+       ++next) {
+    if (has_paged_note(store, next->first)) return next->first;
+  }
+  return first;
 }
 
 // Only exact rows count. The ledger's filter of forgotten purges may name a mark by chance.
@@ -63,6 +79,7 @@ std::string folder_of(const Member& member) {
 
 ColdSurroundings surroundings_in(Store& store, Directory& directory, Member& member) {
   return {
+      .use = [&store](MarkId mark) { return store.pager.use(mark); },
       .holds_of = std::bind_front(holds_of, std::ref(store)),
       .on_disk = [&store](std::vector<ObjectId> ids) { return store.objects.read(std::move(ids)); },
       .keep = std::bind_front(&Store::keep, &store),
@@ -76,9 +93,25 @@ ColdSurroundings surroundings_in(Store& store, Directory& directory, Member& mem
       .fleet_size = [&directory] { return directory.estimated_fleet_size(); }};
 }
 
-void add_packings(const Store& store, const protocol::WhichHolds& question,
-                  protocol::WhichHolds::Reply& reply) {
-  for (const MarkId& mark : to_ids<MarkId>(question.marks())) {
+os::Task<> add_packings(Store& store, const protocol::WhichHolds& question,
+                        protocol::WhichHolds::Reply& reply) {
+  const std::vector<MarkId> marks = to_ids<MarkId>(question.marks());
+  std::set<SessionId> paged;
+  for (const MarkId& mark : marks) {
+    if (has_paged_note(store, mark)) paged.insert(store.catalogue.find(mark)->session());
+  }
+  std::vector<std::optional<protocol::Inventory>> listings;
+  std::vector<SessionId> sessions(paged.begin(), paged.end());
+  if (!sessions.empty()) listings = co_await store.pager.list(std::move(sessions));
+  const std::set<MarkId> asked(marks.begin(), marks.end());
+  for (const std::optional<protocol::Inventory>& listing : listings) {
+    for (int i = 0; listing && i < listing->holds_size(); ++i) {
+      const format::Hold& hold = listing->holds(i).hold();
+      if (hold.has_packing() && asked.contains(MarkId(hold.mark().id())))
+        *reply.add_packings() = hold.packing();
+    }
+  }
+  for (const MarkId& mark : marks) {
     for (const HoldId& id : store.holds.of_mark(mark)) {
       const Copy& copy = *store.holds.find(id);
       if (copy.purpose != format::Hold::PACKED || !copy.counts()) continue;

@@ -32,13 +32,17 @@ void add_ids(std::vector<Bytes>& ids, const Store& store, const std::map<IdType,
   }
 }
 
-// A session may be there twice.
+// A session may be there more than once.
 std::vector<Bytes> ids_in(const Store& store, const IdRange& range, size_t limit) {
   std::vector<Bytes> ids;
-  if (range.marks) add_ids(ids, store, store.holds.by_mark(), range, limit);
+  if (range.marks) {
+    add_ids(ids, store, store.holds.by_mark(), range, limit);
+    add_ids(ids, store, store.catalogue.by_mark(), range, limit);
+  }
   if (range.sessions) {
     add_ids(ids, store, store.history.sessions(), range, limit);
     add_ids(ids, store, store.holds.by_session(), range, limit);
+    add_ids(ids, store, store.catalogue.rows(), range, limit);
   }
   return ids;
 }
@@ -46,9 +50,19 @@ std::vector<Bytes> ids_in(const Store& store, const IdRange& range, size_t limit
 }  // namespace
 
 bool has(const Store& store, BytesView id) {
+  const auto makes_a_holder = [](const Row::Hold& hold) {
+    return !hold.has_ended && !hold.is_a_stripe();
+  };
   if (id.size() == SessionId::kSize) {
     const SessionId session(id);
+    if (const Row* row = store.catalogue.find(session))
+      return row->head.has_history || std::ranges::any_of(row->holds, makes_a_holder);
     return store.history.find(session) != nullptr || !store.holds.of_session(session).empty();
+  }
+  if (const Row* row = store.catalogue.find(MarkId(id))) {
+    return std::ranges::any_of(row->holds, [&](const Row::Hold& hold) {
+      return hold.mark.view() == id && makes_a_holder(hold);
+    });
   }
   return std::ranges::any_of(store.holds.of_mark(MarkId(id)), [&](const HoldId& hold) {
     const Copy& copy = *store.holds.find(hold);

@@ -68,6 +68,13 @@ std::optional<Entry> decode_entry(SegmentId segment, uint32_t offset, BytesView 
   return Entry{kind, offset, payload};
 }
 
+std::optional<uint64_t> stated_entry_bytes(SegmentId segment, uint32_t offset, BytesView bytes) {
+  if (bytes.size() < kEntryHeaderBytes) return std::nullopt;
+  const auto header = ByteReader(bytes).fixed<Header>();
+  if (header.guard != guard_of(segment, offset, header)) return std::nullopt;
+  return uint64_t{kEntryHeaderBytes} + header.payload_bytes;
+}
+
 std::vector<Entry> scan_entries(SegmentId segment, BytesView file) {
   const BytesView magic(kMagic.data(), kMagic.size());
   std::vector<Entry> entries;

@@ -26,6 +26,8 @@ enum class EntryKind : uint8_t {
   kNeighbours = 10,
   kTombstonePage = 11,
   kTeams = 12,
+  kRow = 13,
+  kPool = 14,
 };
 
 constexpr uint32_t kEntryHeaderBytes = 24;
@@ -48,6 +50,8 @@ struct Entry {
 Bytes encode_entry(SegmentId segment, uint32_t offset, EntryKind kind, Parts parts);
 // The entry at the start of `bytes`, which were read at `offset`. Nothing if it is damaged or torn.
 std::optional<Entry> decode_entry(SegmentId segment, uint32_t offset, BytesView bytes);
+// The length that a sound header there states, with the header's own.
+std::optional<uint64_t> stated_entry_bytes(SegmentId segment, uint32_t offset, BytesView bytes);
 // Every sound entry of a whole file. Damage costs the entries that it touches and no others.
 std::vector<Entry> scan_entries(SegmentId segment, BytesView file);
 

@@ -19,7 +19,10 @@ struct Reading {
   std::optional<Bytes> payload() const {
     if (!file) return std::nullopt;
     std::optional<Bytes> entry = read_unless_damaged(*file, offset, bytes);
-    if (!entry || !decode_entry(segment, offset, *entry)) return std::nullopt;
+    // A file that was cut short has its table where an object was.
+    const auto decoded = entry ? decode_entry(segment, offset, *entry) : std::nullopt;
+    if (!decoded || decoded->bytes() != bytes || decoded->kind == EntryKind::kTable)
+      return std::nullopt;
     entry->erase(0, kEntryHeaderBytes);
     return entry;
   }
@@ -62,7 +65,8 @@ os::Task<Payloads> read_entries(Folder& folder, const std::vector<Place>& places
   std::vector<Place> failed;
   std::vector<size_t> positions;
   for (size_t i = 0; i < places.size(); ++i) {
-    if (payloads[i] || places[i].resident() == nullptr) continue;
+    if (payloads[i] || (places[i].resident() == nullptr && places[i].slot != Place::kClaimed))
+      continue;
     failed.push_back(places[i]);
     positions.push_back(i);
   }
@@ -74,6 +78,31 @@ os::Task<Payloads> read_entries(Folder& folder, const std::vector<Place>& places
   co_await folder.health.probe();
   for (size_t i = 0; i < failed.size(); ++i) payloads[positions[i]] = std::move(again[i]);
   co_return payloads;
+}
+
+os::Task<std::optional<uint32_t>> check_entries(Folder& folder, const Segment& segment,
+                                                uint32_t offset) {
+  constexpr uint64_t kBytesAtOnce = 1 << 20;
+  const DiskHealth::Awaited awaited(folder.health);
+  const std::shared_ptr<os::File> file = open_unless_lost(segment);
+  const auto check = [file, id = segment.id(), offset, end = segment.size()] {
+    uint64_t next = offset;
+    for (uint64_t length = kBytesAtOnce; file && next == offset;) {
+      length = std::min<uint64_t>(length, end - offset);
+      file->forget_cached(offset, length);
+      const Bytes bytes = read_unless_damaged(*file, offset, length).value_or("");
+      while (const auto entry = decode_entry(id, next, BytesView(bytes).substr(next - offset)))
+        next += entry->bytes();
+      const uint64_t stated = stated_entry_bytes(id, offset, bytes).value_or(0);
+      if (stated <= length || stated > end - offset) break;
+      length = stated;
+    }
+    return static_cast<uint32_t>(next);
+  };
+  const uint32_t next = co_await os::offload(folder.host.loop, check);
+  if (next > offset) co_return next;
+  co_await folder.health.probe();
+  co_return std::nullopt;
 }
 
 }  // namespace tickrec::recorder

@@ -16,4 +16,9 @@ os::Task<std::vector<std::optional<Bytes>>> read_entries(Folder& folder,
                                                          const std::vector<Place>& places,
                                                          Source source);
 
+// Reads about a megabyte of entries from the device, live or dead, from `offset` on. Gives where
+// the next one starts, or nothing if the first is damaged. Throws as above.
+os::Task<std::optional<uint32_t>> check_entries(Folder& folder, const Segment& segment,
+                                                uint32_t offset);
+
 }  // namespace tickrec::recorder

@@ -16,13 +16,20 @@ constexpr uint64_t kDirectoryEntryBytes = 256;
 constexpr uint32_t kEagerWritebackBytes = 512 * 1024;
 
 constexpr std::array<std::string_view, kLanes> kLaneNames{
-    "log", "checkpoints", "extras", "kept-objects", "pieces", "holds", "ledger", "kept-records"};
+    "log",    "checkpoints", "extras", "kept-objects", "tables",
+    "pieces", "holds",       "ledger", "kept-records", "catalogue"};
+
+constexpr std::string_view kShelved = ".shelved-";
 
 uint64_t table_bytes(size_t rows) { return kTableFrameBytes + rows * sizeof(TableRow); }
 
 }  // namespace
 
-Resident* Place::resident() const { return segment->slots_[slot]; }
+// Its slot may have been given to another entry since.
+Resident* Place::resident() const {
+  Resident* const resident = slot < segment->slots_.size() ? segment->slots_[slot] : nullptr;
+  return resident != nullptr && resident->offset_ == offset ? resident : nullptr;
+}
 
 void Resident::settle(const Place& place) {
   vacate();
@@ -38,7 +45,13 @@ void Resident::vacate() {
   if (placed()) std::exchange(segment_, nullptr)->occupy(slot_, nullptr, bytes_);
 }
 
-bool Resident::synced() const { return placed() && offset_ + bytes_ <= segment_->synced_; }
+bool Resident::synced() const {
+  return placed() && offset_ + bytes_ <= segment_->synced_ && !segment_->waking_;
+}
+
+void Resident::wake() const {
+  if (placed() && segment_->is_shelved()) segment_->wake();
+}
 
 Place Resident::place() const { return {segment_->shared_from_this(), slot_, offset_, bytes_}; }
 
@@ -55,6 +68,21 @@ std::optional<Segment::Name> Segment::Name::parse(std::string_view file_name) {
 std::string Segment::Name::text() const {
   return fmt::format("{:016x}.{}", static_cast<uint64_t>(id),
                      kLaneNames[static_cast<size_t>(lane)]);
+}
+
+std::optional<Segment::Label> Segment::Label::parse(std::string_view file_name) {
+  const size_t tag = file_name.find(kShelved);
+  if (tag == std::string_view::npos) return std::nullopt;
+  uint64_t id = 0;
+  uint32_t bytes = 0;
+  std::from_chars(file_name.begin(), file_name.end(), id, 16);
+  std::from_chars(file_name.begin() + tag + kShelved.size(), file_name.end(), bytes);
+  const Label label{SegmentId{id}, bytes};
+  return label.text() == file_name ? std::optional(label) : std::nullopt;
+}
+
+std::string Segment::Label::text() const {
+  return fmt::format("{:016x}{}{}", static_cast<uint64_t>(id), kShelved, bytes);
 }
 
 uint64_t Segment::worst_cost(uint64_t entry_bytes) {
@@ -75,6 +103,14 @@ void Segment::create(uint64_t allocated_bytes) {
   allocated_ = allocated_bytes;
   recount();
   start_sync();
+}
+
+void Segment::load_shelved(const Label& label) {
+  label_ = label;
+  allocated_ = size_ = synced_ = label.bytes;
+  name_synced_ = closed_ = has_known_length_ = true;
+  slots_are_in_order_ = false;
+  recount();
 }
 
 os::Task<> Segment::load(Visitor visit) {
@@ -167,36 +203,134 @@ void Segment::close() {
   if (!flushing_) finish();
 }
 
+// A row may claim what is cut off. A restart then pages its session in, and finds it where it went.
 os::Task<bool> Segment::trim() {
+  if (!has_paged_bytes()) wake();
   while (flushing_) co_await flushed_.wait();
-  size_t entries = slots_.size();
-  while (entries > 0 && slots_[entries - 1] == nullptr) --entries;
-  const uint32_t end = entries > 0 ? slots_[entries - 1]->place().end() : 0;
-  // A restart writes the table again.
-  const uint64_t length = end + (has_objects() ? table_bytes(entries) : 0);
-  if (!closed_ || failed_ || length + kBlockBytes + kDirectoryEntryBytes > disk_bytes_)
-    co_return false;
+  if (!closed_ || failed_ || has_paged_bytes() || label_) co_return false;
+  const std::vector<Place> places = live_places();
+  const uint32_t end = places.empty() ? 0 : places.back().end();
   const std::shared_ptr<os::File> file = folder_.host.disk.open(path(), os::Disk::IfMissing::kFail);
+  // A restart writes the table again.
+  const uint64_t length = end + (has_objects() ? table_bytes(rows_before(*file, places)) : 0);
+  if (length + kBlockBytes + kDirectoryEntryBytes > disk_bytes_) co_return false;
   file->truncate(end);
+  size_ = synced_ = end;
+  trimmed_ = true;
   co_await file->sync();
   allocated_ = length;
-  trimmed_ = true;
+  has_known_length_ = true;
   recount();
   co_return true;
 }
 
+// At most, of the entries up to the last that lives.
+size_t Segment::rows_before(os::File& file, const std::vector<Place>& live) {
+  if (live.empty()) return 0;
+  if (slots_are_in_order_) return live.back().slot + 1;
+  if (entries_ > 0) return entries_;
+  // It was shelved at boot.
+  const Bytes tail =
+      read_unless_damaged(file, allocated_ - sizeof(TableLength), sizeof(TableLength)).value_or("");
+  const uint64_t stated =
+      tail.size() == sizeof(TableLength) ? ByteReader(tail).fixed<TableLength>() : 0;
+  entries_ = std::max<uint64_t>(stated < allocated_ ? stated / sizeof(TableRow) : 0, live.size());
+  return entries_;
+}
+
 void Segment::remove() {
-  TICKREC_ASSERT(live_bytes_ == 0);
+  TICKREC_ASSERT(live_bytes_ == 0 && !is_claimed());
+  remove_label();
   folder_.host.disk.remove(path());
   flusher_.cancel();
   file_.reset();
   closed_ = true;
   // Nothing lives here, so nothing is left to wait for.
   synced_ = size_;
+  waking_ = false;
   flushed_.notify();
 }
 
 void Segment::release_space() { folder_.used_bytes -= std::exchange(disk_bytes_, 0); }
+
+void Segment::count_claim(int sign) {
+  claims_ += sign;
+  if (sign < 0) stir();
+}
+
+void Segment::count_paged_bytes(int64_t bytes, bool has_held) {
+  if (has_held) paged_held_bytes_ += bytes;
+  paged_bytes_ += bytes;
+  live_bytes_ += bytes;
+  folder_.live_bytes += bytes;
+  stir();
+}
+
+void Segment::stir() {
+  if (label_ && (live_bytes_ == 0 || suspect_ || waking_)) folder_.stirred.insert(id());
+}
+
+Place Segment::slot_for(uint32_t offset, uint32_t bytes) {
+  slots_are_in_order_ = false;
+  if (spare_slots_.empty()) {
+    spare_slots_.push_back(slots_.size());
+    slots_.push_back(nullptr);
+  }
+  const uint32_t slot = spare_slots_.back();
+  spare_slots_.pop_back();
+  return {shared_from_this(), slot, offset, bytes};
+}
+
+void Segment::reuse_slot(const Place& place) {
+  if (place.slot >= slots_.size()) return;
+  TICKREC_ASSERT(slots_[place.slot] == nullptr);
+  spare_slots_.push_back(place.slot);
+}
+
+// The rows that took its residents' place are synced, so a power loss may keep the label or not.
+void Segment::shelve() {
+  if (label_ || residents_ > 0 || !has_paged_bytes() || !closed_ || file_ || flushing_ ||
+      suspect_ || trimmed_)
+    return;
+  const Label label{id(), static_cast<uint32_t>(std::max<uint64_t>(allocated_, size_))};
+  // If this fails the file may be there all the same, so a wake must remove it.
+  label_ = label;
+  recount();
+  slots_are_in_order_ = false;
+  std::vector<Resident*>().swap(slots_);
+  std::vector<uint32_t>().swap(spare_slots_);
+  folder_.host.disk.open(folder_.path / label.text(), os::Disk::IfMissing::kCreate);
+}
+
+void Segment::wake() {
+  if (!is_shelved()) return;
+  waking_ = flushing_ = true;
+  stir();
+  flusher_.spawn(unshelve());
+}
+
+os::Task<> Segment::unshelve() {
+  try {
+    const DiskHealth::Awaited awaited(folder_.health);
+    remove_label();
+    co_await folder_.host.disk.sync_folder(folder_.path);
+    waking_ = false;
+  } catch (const Error& error) {
+    fail_sync(error);
+  }
+  flushing_ = false;
+  flushed_.notify();
+}
+
+void Segment::remove_label() {
+  if (label_) folder_.host.disk.remove(folder_.path / label_->text());
+  label_.reset();
+}
+
+void Segment::distrust() {
+  suspect_ = true;
+  stir();
+}
 
 void Segment::start_sync() {
   sync_wanted_ = size_;
@@ -206,7 +340,7 @@ void Segment::start_sync() {
 }
 
 os::Task<> Segment::wait_synced(uint32_t end) {
-  while (synced_ < end) {
+  while (synced_ < std::min(end, size_) || waking_) {
     if (failed_) fail(Cause::kSystem, "the disk failed to sync {}; try again", path().string());
     if (sync_wanted_ < end) start_sync();
     co_await flushed_.wait();
@@ -295,10 +429,12 @@ std::vector<Place> Segment::live_places() const {
   for (const Resident* resident : slots_) {
     if (resident != nullptr) places.push_back(resident->place());
   }
+  if (!slots_are_in_order_) std::ranges::sort(places, {}, &Place::offset);
   return places;
 }
 
 Place Segment::add_slot(uint32_t offset, uint32_t bytes) {
+  ++entries_;
   slots_.push_back(nullptr);
   return {shared_from_this(), static_cast<uint32_t>(slots_.size() - 1), offset, bytes};
 }
@@ -309,13 +445,19 @@ void Segment::occupy(uint32_t slot, Resident* resident, uint32_t bytes) {
   const int64_t change = resident != nullptr ? footprint : -footprint;
   live_bytes_ += change;
   folder_.live_bytes += change;
+  resident != nullptr ? ++residents_ : --residents_;
+  if (!label_ || residents_ > 0) return;
+  std::vector<Resident*>().swap(slots_);
+  std::vector<uint32_t>().swap(spare_slots_);
+  stir();
 }
 
 void Segment::recount() {
   const uint64_t table = has_objects() ? table_bytes(table_.size()) : 0;
-  const uint64_t length = trimmed_ ? allocated_ : std::max(size_ + table, allocated_);
+  const uint64_t length = has_known_length_ ? allocated_ : std::max(size_ + table, allocated_);
   release_space();
-  disk_bytes_ = (length + kBlockBytes - 1) / kBlockBytes * kBlockBytes + kDirectoryEntryBytes;
+  disk_bytes_ = (length + kBlockBytes - 1) / kBlockBytes * kBlockBytes +
+                (label_ ? 2 : 1) * kDirectoryEntryBytes;
   folder_.used_bytes += disk_bytes_;
 }
 

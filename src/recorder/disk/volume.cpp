@@ -2,6 +2,7 @@
 
 #include "base/log.hpp"
 #include "base/text.hpp"
+#include "format/object.hpp"
 
 namespace tickrec::recorder {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 constexpr uint64_t kFixedBytes = 12 * limits::kKiB + 512;
 constexpr uint64_t kBatchBytes = limits::kMiB;
 constexpr const char* kSpareFileName = "spare";
+constexpr int kShelvedAtOnce = 200;
 // Then a write finds out whether the quota has been raised.
 constexpr os::Duration kHiddenLimitMemory = std::chrono::minutes(1);
 
@@ -23,7 +25,12 @@ Volume::Volume(os::Host& host, os::Path path, uint64_t budget_bytes)
 
 os::Task<> Volume::load(Segment::Visitor visit) {
   co_await folder_.host.disk.sync_folder(folder_.path);
-  for (const std::string& file_name : folder_.host.disk.list(folder_.path)) {
+  const std::vector<std::string> file_names = folder_.host.disk.list(folder_.path);
+  boost::unordered_flat_map<SegmentId, Segment::Label> labels;
+  for (const std::string& file_name : file_names) {
+    if (const auto label = Segment::Label::parse(file_name)) labels.emplace(label->id, *label);
+  }
+  for (const std::string& file_name : file_names) {
     const std::optional<Segment::Name> name = Segment::Name::parse(file_name);
     if (file_name == kSpareFileName) {
       spare_file_bytes_ = folder_.host.disk.open_to_read(folder_.path / file_name)->size();
@@ -31,17 +38,23 @@ os::Task<> Volume::load(Segment::Visitor visit) {
     }
     if (!name) continue;
     const auto segment = std::make_shared<Segment>(folder_, *name);
-    segments_.emplace(name->id, segment);
+    add(segment);
+    if (const auto label = labels.find(name->id); label != labels.end() && segment->has_objects()) {
+      segment->load_shelved(label->second);
+      labels.erase(label);
+      continue;
+    }
     const os::Outcome<> loaded = co_await os::attempt(segment->load(visit));
     if (!loaded) {
       if (loaded.error().cause() != Cause::kDamaged) throw Error(loaded.error());
       co_await health_.probe();
       log::warning("a file cannot be opened, and is left out", "why", loaded.error().what());
-      segments_.erase(name->id);
+      forget(name->id);
       continue;
     }
     if (!segment->closed()) ledger_.push_back(segment);
   }
+  for (const auto& [id, label] : labels) folder_.host.disk.remove(folder_.path / label.text());
   std::ranges::stable_sort(ledger_, {}, &Segment::spare_bytes);
   while (ledger_.size() > 2) {
     ledger_.front()->close();
@@ -74,10 +87,69 @@ bool Volume::try_write(Rewritable& record, Lane lane) {
 }
 
 Place Volume::copy(const Segment& from, EntryKind kind, BytesView payload) {
-  // A folder that was filled under a larger budget can shrink only by compaction.
-  const uint64_t limit = used_bytes() > budget_bytes_ ? UINT64_MAX : budget_bytes_;
-  const Lane lane = from.has_objects() ? Lane::kKeptObjects : Lane::kKeptRecords;
-  return append_to(head(lane, entry_bytes({payload}), limit), kind, {payload}, "compaction");
+  const Lane lane = from.has_objects()                ? Lane::kKeptObjects
+                    : from.lane() == Lane::kCatalogue ? Lane::kCatalogue
+                                                      : Lane::kKeptRecords;
+  Segment& to = head(lane, entry_bytes({payload}), limit_for_compaction());
+  return append_to(to, kind, {payload}, "compaction");
+}
+
+// A folder that was filled under a larger budget can shrink only by compaction.
+uint64_t Volume::limit_for_compaction() const {
+  return used_bytes() > budget_bytes_ ? UINT64_MAX : budget_bytes_;
+}
+
+Place Volume::append_table(BytesView content, bool frees_room) {
+  const uint64_t limit = frees_room ? limit_for_compaction() : capacity_.for_streams();
+  const ObjectId id = format::object_id(content);
+  Segment& to = head(Lane::kTables, entry_bytes({content, id.view()}), limit);
+  return append_to(to, EntryKind::kObject, {content, id.view()}, "paging");
+}
+
+void Volume::write_row(Rewritable& record, bool frees_room) {
+  const uint64_t limit = frees_room ? limit_for_compaction() : capacity_.for_streams();
+  const Bytes payload = record.encode();
+  Segment& to = head(Lane::kCatalogue, entry_bytes({payload}), limit);
+  record.settle(append_to(to, record.entry_kind(), {payload}, "paging"));
+}
+
+void Volume::add(const std::shared_ptr<Segment>& segment) {
+  segments_.emplace_hint(segments_.end(), segment->id(), segment);
+  active_.emplace_hint(active_.end(), segment->id(), segment);
+  by_id_.emplace(segment->id(), segment.get());
+}
+
+void Volume::forget(SegmentId id) {
+  by_id_.erase(id);
+  active_.erase(id);
+  segments_.erase(id);
+}
+
+Segment* Volume::find(SegmentId id) const {
+  const auto found = by_id_.find(id);
+  return found == by_id_.end() ? nullptr : found->second;
+}
+
+void Volume::shelve_idle() {
+  for (const SegmentId id : std::exchange(folder_.stirred, {})) {
+    if (Segment* segment = find(id)) active_.emplace(id, segment->shared_from_this());
+  }
+  // A migration shelves a whole disk, and must not hold up the calls meanwhile.
+  int labels_left = kShelvedAtOnce;
+  for (auto next = active_.begin(); next != active_.end();) {
+    Segment& segment = *next->second;
+    if (!segment.is_shelved() && labels_left > 0 && used_bytes() <= capacity_.for_data()) {
+      try {
+        segment.shelve();
+      } catch (const Error& error) {
+        log::debug("could not shelve a segment", "why", error.what());
+        labels_left = 0;
+      }
+      labels_left -= segment.is_shelved() ? 1 : 0;
+    }
+    const bool rests = segment.is_shelved() && segment.live_bytes() > 0 && !segment.suspect();
+    next = rests ? active_.erase(next) : std::next(next);
+  }
 }
 
 uint64_t Volume::room_for_compaction() {
@@ -169,7 +241,7 @@ void Volume::start_sync() {
 
 os::Task<> Volume::sync_all() {
   std::vector<Place> ends;
-  for (const auto& [id, segment] : segments_) ends.push_back({segment, 0, segment->size(), 0});
+  for (const auto& [id, segment] : active_) ends.push_back({segment, 0, segment->size(), 0});
   return sync(std::move(ends));
 }
 
@@ -183,7 +255,7 @@ void Volume::check_names() {
 os::Task<> Volume::remove(std::vector<std::shared_ptr<Segment>> empty) {
   for (const auto& segment : empty) {
     segment->remove();
-    segments_.erase(segment->id());
+    forget(segment->id());
     removed_.push_back(segment);
   }
   if (!removed_.empty()) {
@@ -246,7 +318,7 @@ std::shared_ptr<Segment> Volume::create(Lane lane, uint64_t allocated_bytes) {
     note_write_failure(error, allocated_bytes);  // As when there is no inode left.
     throw;
   }
-  segments_.emplace(segment->id(), segment);
+  add(segment);
   return segment;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <map>
 #include <memory>
@@ -39,7 +40,7 @@ class Volume {
   using Segments = std::map<SegmentId, std::shared_ptr<Segment>>;
 
   Volume(os::Host& host, os::Path path, uint64_t budget_bytes);
-  // Visits every entry on disk, live or not, in no useful order.
+  // Visits every entry on disk, live or not, in no useful order, but for those of shelved segments.
   os::Task<> load(Segment::Visitor visit);
 
   // `purpose` is what written_bytes() counts it under.
@@ -49,6 +50,9 @@ class Volume {
   bool try_write(Rewritable& record, Lane lane);
   // Writes an entry of `from` again, in space that is set aside for compaction.
   Place copy(const Segment& from, EntryKind kind, BytesView payload);
+  // These two are for paging. They stop where streams do, unless the write `frees_room`.
+  Place append_table(BytesView content, bool frees_room = false);
+  void write_row(Rewritable& record, bool frees_room = false);
   // How much copy() is sure to have room for.
   uint64_t room_for_compaction();
   // Allocates the spare file if there is room to spare.
@@ -67,6 +71,9 @@ class Volume {
                                                    Source source = Source::kCache);
   // As read(), in bounded memory.
   os::Task<> verify(std::vector<Place> places, Source source = Source::kCache);
+  os::Task<std::optional<uint32_t>> check_entries(const Segment& segment, uint32_t offset) {
+    return recorder::check_entries(folder_, segment, offset);
+  }
   // Syncs their segments side by side. Throws kSystem.
   os::Task<> sync(std::vector<Place> places);
   void start_sync();
@@ -76,7 +83,15 @@ class Volume {
   // Nothing may live in them.
   os::Task<> remove(std::vector<std::shared_ptr<Segment>> empty);
 
+  // Shelves those that can be. Nothing may be about to settle in a closed one.
+  void shelve_idle();
+
   const Segments& segments() const { return segments_; }
+  // All but those that are shelved and need no care, as of the last shelve_idle().
+  const Segments& active_segments() const { return active_; }
+  // Null if it is not here.
+  Segment* find(SegmentId id) const;
+  void note_loss() { ++folder_.lost_objects; }
   uint64_t used_bytes() const { return folder_.used_bytes; }
   uint64_t peak_used_bytes() const { return peak_used_bytes_; }
   uint64_t live_bytes() const { return folder_.live_bytes; }
@@ -94,6 +109,9 @@ class Volume {
   std::string why_full() const;
 
  private:
+  void add(const std::shared_ptr<Segment>& segment);
+  void forget(SegmentId id);
+  uint64_t limit_for_compaction() const;
   uint64_t free_bytes();
   void note_write_failure(const Error& error, uint64_t bytes);
   void require_room(uint64_t bytes, uint64_t limit_bytes) const;
@@ -112,6 +130,8 @@ class Volume {
   os::Time hidden_limit_ends_ = os::Time::min();
   uint64_t spare_file_bytes_ = 0;
   Segments segments_;
+  Segments active_;
+  boost::unordered_flat_map<SegmentId, Segment*> by_id_;
   std::array<std::shared_ptr<Segment>, kLanes> heads_;  // Where each lane but kLedger appends.
   std::deque<std::shared_ptr<Segment>> ledger_;         // Those with allocated space left.
   std::vector<std::shared_ptr<Segment>> removed_;       // A power loss could still bring them back.

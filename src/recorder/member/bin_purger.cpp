@@ -54,7 +54,7 @@ void BinPurger::settle_young_holds() {
   for (; !young_holds_.empty() && young_holds_.front().held + kTimeToWithdraw <= loop_.now();
        young_holds_.pop_front()) {
     const YoungHold& hold = young_holds_.front();
-    if (store_.holds.find(hold.id) == nullptr) earned_bytes_ -= static_cast<int64_t>(hold.bytes);
+    if (!store_.holds.glance(hold.id)) earned_bytes_ -= static_cast<int64_t>(hold.bytes);
     has_new_hold_ = true;
   }
 }
@@ -77,6 +77,13 @@ os::Task<> BinPurger::run() {
   for (;;) {
     const std::optional<uint64_t> wanted = co_await rounds_.begin(loop_.now() + kPeriod);
     has_failed_ = has_failed_ && bytes_over(store_.most_bytes_with_bin()) > 0;
+    const bool may_choose = wanted || earned_bytes_ > 0;
+    const uint64_t most_bytes = wanted ? bytes_over(*wanted) : std::max<int64_t>(earned_bytes_, 0);
+    std::vector<SessionId> paged;
+    if (may_choose) paged = paged_sessions_to_purge(store_.holds, store_.catalogue, most_bytes);
+    // Those that cannot be read are passed over.
+    std::optional<os::Outcome<Pager::Uses>> uses;
+    if (!paged.empty()) uses.emplace(co_await os::attempt(store_.pager.borrow(std::move(paged))));
     if (const std::vector<MarkId> marks = choose_marks(wanted); !marks.empty()) {
       const os::Outcome<> purged = co_await os::attempt(purge(marks));
       if (!purged && !has_failed_)

@@ -15,7 +15,7 @@ constexpr size_t kMostWaiting = 10'000;  // The rest are left to the next gatewa
 
 }  // namespace
 
-Enroller::Enroller(os::Loop& loop, const Store& store, Member& member,
+Enroller::Enroller(os::Loop& loop, Store& store, Member& member,
                    std::function<bool()> hears_no_gateway)
     : loop_(loop),
       store_(store),
@@ -29,7 +29,7 @@ void Enroller::note_saved(const MarkId& mark, const HoldId& window) {
   const Copy* copy = store_.holds.find(window);
   if (copy != nullptr && copy->mark == mark && copy->purpose == format::Hold::WINDOW &&
       waiting_.size() < kMostWaiting)
-    waiting_.try_emplace(window, loop_.now());
+    waiting_.try_emplace(window, Waiting{loop_.now(), store_.pager.keep(copy->session)});
 }
 
 os::Task<> Enroller::run() {
@@ -38,7 +38,7 @@ os::Task<> Enroller::run() {
     const bool is_needed = hears_no_gateway_();
     std::erase_if(waiting_, [&](const auto& noted) {
       return store_.holds.find(noted.first) == nullptr ||
-             (!is_needed && noted.second < loop_.now() - kGatewaysTurn);
+             (!is_needed && noted.second.since < loop_.now() - kGatewaysTurn);
     });
     if (is_needed && !waiting_.empty()) co_await os::attempt(enrol_some());
   }

@@ -11,8 +11,7 @@ namespace tickrec::recorder {
 class Enroller {
  public:
   // All of these must outlive it.
-  Enroller(os::Loop& loop, const Store& store, Member& member,
-           std::function<bool()> hears_no_gateway);
+  Enroller(os::Loop& loop, Store& store, Member& member, std::function<bool()> hears_no_gateway);
 
   // By the word of the mark's maker. It is ignored unless `window` is here, and is that mark's.
   void note_saved(const MarkId& mark, const HoldId& window);
@@ -23,10 +22,14 @@ class Enroller {
   ledger::MarkRow row_for(const Copy& copy, int64_t ledger_unix_ms) const;
 
   os::Loop& loop_;
-  const Store& store_;
+  Store& store_;
   Member& member_;
   std::function<bool()> hears_no_gateway_;
-  std::map<HoldId, os::Time> waiting_;  // With when each was noted.
+  struct Waiting {
+    os::Time since;
+    Pager::Use use;
+  };
+  std::map<HoldId, Waiting> waiting_;
   os::Scope tasks_;
 };
 

@@ -230,7 +230,7 @@ void LedgerWatch::start_anew(const os::Address& keeper) {
   vouches_.clear();
   changed_.clear();
   being_sent_.clear();
-  for (const auto& [mark, holds] : store_.holds.by_mark()) changed_.insert(changed_.end(), mark);
+  for (const MarkId& mark : store_.holds.marks()) changed_.insert(changed_.end(), mark);
 }
 
 Watch LedgerWatch::next_request() {
@@ -240,7 +240,7 @@ Watch LedgerWatch::next_request() {
          being_sent_.size() < (watch_.heard() == 0 ? kMarksInFirstCall : kMarksInCall))
     being_sent_.insert(changed_.extract(changed_.begin()));
   for (const MarkId& mark : being_sent_) {
-    const bool is_here = store_.holds.by_mark().contains(mark);
+    const bool is_here = store_.holds.session_of(mark).has_value();
     *(is_here ? request.add_added() : request.add_dropped()) = mark.bytes();
     if (!is_here) vouches_.erase(mark);
   }

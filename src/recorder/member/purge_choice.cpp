@@ -66,17 +66,25 @@ void weigh(Candidate& candidate, const Holds& holds, const Tally& tally) {
   candidate.turn = candidate.is_in_vain ? 0 : candidate.turn / candidate.freed_bytes;
 }
 
-// The oldest marks that would free `bytes`, in the order in which to purge them.
-std::vector<Candidate> oldest(const Holds& holds, uint64_t bytes) {
+auto bin_by_age(const Holds& holds) {
   std::vector<std::tuple<uint64_t, SessionId, MarkId>> by_age;
   by_age.reserve(holds.binned());
   for (const auto& [mark, version] : holds.bin())
-    by_age.emplace_back(version, holds.find(*holds.by_mark().at(mark).begin())->session, mark);
+    by_age.emplace_back(version, holds.session_of(mark).value(), mark);
   std::ranges::sort(by_age);
+  return by_age;
+}
+
+// The oldest marks that would free `bytes`, in the order in which to purge them.
+std::vector<Candidate> oldest(const Holds& holds, uint64_t bytes) {
   std::vector<Candidate> candidates;
   Tally tally(holds);
-  for (const auto& [version, session, mark] : by_age) {
+  for (const auto& [version, session, mark] : bin_by_age(holds)) {
     if (tally.bytes() >= bytes) break;
+    if (!holds.by_mark().contains(mark)) {
+      if (candidates.empty()) continue;
+      break;
+    }
     tally.add(mark);
     candidates.push_back({mark});
   }
@@ -88,6 +96,25 @@ std::vector<Candidate> oldest(const Holds& holds, uint64_t bytes) {
 }
 
 }  // namespace
+
+std::vector<SessionId> paged_sessions_to_purge(const Holds& holds, const Catalogue& catalogue,
+                                               uint64_t bytes) {
+  constexpr size_t kMostSessions = 128;
+  if (catalogue.bin_bytes() == 0 && catalogue.due().empty()) return {};
+  std::set<SessionId> sessions;
+  Tally tally(holds);
+  uint64_t paged_bytes = 0;
+  for (const auto& [version, session, mark] : bin_by_age(holds)) {
+    // A row has the bytes of all its released marks, and these may be only some of them.
+    if (tally.bytes() + paged_bytes / 4 >= 2 * bytes || sessions.size() == kMostSessions) break;
+    if (const Row* row = catalogue.find(session); row == nullptr) {
+      tally.add(mark);
+    } else if (sessions.insert(session).second) {
+      paged_bytes += row->head.bin_bytes;
+    }
+  }
+  return {sessions.begin(), sessions.end()};
+}
 
 std::vector<MarkId> choose_to_purge(const Holds& holds, uint64_t bytes, uint64_t most_bytes) {
   std::vector<MarkId> marks;

@@ -313,6 +313,7 @@ os::Task<> Remaker::make_base_for_readers(format::SessionInfo session) {
 
 os::Task<> Remaker::make_whole_base(format::SessionInfo session) {
   const SessionId id(session.id());
+  const Pager::Use use = co_await store_.pager.use(id);
   if (!format::may_be_only_a_recipe(session)) co_return store_.history.drop_recipe(id);
   Job job{session, MakeChunks::USUAL, host_.loop.now() + kReadersTurnWait};
   const Turn turn(*this, job);

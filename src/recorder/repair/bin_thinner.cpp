@@ -82,10 +82,8 @@ os::Task<> BinThinner::thin_to(uint64_t level_bytes, unsigned least_copies) {
 // Whole sessions, in a random order: a mark frees little while others share its checkpoint.
 std::vector<BinThinner::Candidate> BinThinner::draw_candidates() const {
   std::map<SessionId, std::vector<MarkId>> by_session;
-  for (const auto& [mark, version] : store_.holds.bin()) {
-    const HoldId& any = *store_.holds.by_mark().at(mark).begin();
-    by_session[store_.holds.find(any)->session].push_back(mark);
-  }
+  for (const auto& [mark, version] : store_.holds.bin())
+    by_session[store_.holds.session_of(mark).value()].push_back(mark);
   std::vector<const std::vector<MarkId>*> sessions;
   sessions.reserve(by_session.size());
   for (const auto& [session, marks] : by_session) sessions.push_back(&marks);
@@ -110,6 +108,7 @@ os::Task<> BinThinner::find_others(std::span<Candidate> candidates) {
 
 // A mark's holds need not all be on the same recorders.
 os::Task<> BinThinner::give_up(const Candidate& candidate, size_t copies_left) {
+  const os::Outcome<Pager::Use> use = co_await os::attempt(store_.pager.use(candidate.mark));
   os::Group<HoldId> holds(host_.loop);
   for (const HoldId& id : store_.holds.of_mark(candidate.mark))
     holds.add(id, give_up(id, candidate, copies_left));

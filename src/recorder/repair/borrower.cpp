@@ -54,7 +54,7 @@ os::Task<> Borrower::run(SessionId session, std::vector<protocol::Wanted> wanted
 os::Task<> Borrower::fetch_from_any(SessionId session, std::vector<protocol::Wanted> wanted) {
   std::vector<os::Address> lenders = co_await directory_.others_with(
       protocol::subject_of(session.hex(), protocol::Subject::SESSION));
-  protocol::Fetcher fetcher(host_, std::move(lenders));
+  protocol::Fetcher fetcher(host_, std::move(lenders), {}, session.bytes());
   const bool has_any = co_await fetch_some(fetcher, wanted, ObjectTable::Arrival::kStream);
   if (!has_any) fail(Cause::kNotFound, "its other recorders gave nothing");
 }
@@ -90,7 +90,7 @@ os::Task<> Borrower::fetch_loans(protocol::Borrow request) {
     }
   }
   std::ranges::shuffle(wanted, host_.random);  // So that each batch keeps all lenders at work.
-  protocol::Fetcher fetcher(host_, {}, request.can_wait() ? kDeference : 0s);
+  protocol::Fetcher fetcher(host_, {}, request.can_wait() ? kDeference : 0s, request.session());
   const auto arrival =
       request.is_for_a_hold() ? ObjectTable::Arrival::kHold : ObjectTable::Arrival::kStream;
   for (bool goes_on = true; goes_on && !wanted.empty();)

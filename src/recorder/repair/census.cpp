@@ -22,32 +22,34 @@ constexpr uint64_t kLongUptimeMs = 3'600'000;  // Any longer is alike.
 os::Task<> Census::take(const recorder::Holds& here, const Count& count_here,
                         Sightings& sightings) {
   const Sightings earlier = std::exchange(sightings, {});
-  for (std::vector<HoldId> ids = here.ids(); !ids.empty();) {
+  for (std::vector<HoldId> ids = here.all_ids(); !ids.empty();) {
     WhichHolds question;
     Counted counted;
     std::set<MarkId> marks;
     for (size_t count = 0; count < kHoldsAskedAtOnce && !ids.empty(); ++count, ids.pop_back()) {
       question.add_holds(ids.back().bytes());
-      const Copy* copy = here.find(ids.back());
-      if (copy != nullptr) marks.insert(counted[ids.back()].mark = copy->mark);
+      if (const auto copy = here.glance(ids.back()))
+        marks.insert(counted[ids.back()].mark = copy->mark);
     }
-    if (count_here({}).usage().cold_stores_size() > 0) {
+    const WhichHolds nothing;
+    const WhichHolds::Reply blank = co_await count_here(nothing);
+    if (blank.usage().cold_stores_size() > 0) {
       for (const MarkId& mark : marks) question.add_marks(mark.bytes());
     }
-    self_ = &hear(count_here(question), counted);
+    const WhichHolds::Reply own = co_await count_here(question);
+    self_ = &hear(own, counted);
     co_await ask_others(question, counted);
     for (auto& [id, hold] : counted) {
-      const Copy* copy = here.find(id);
+      const std::optional<recorder::Holds::Glance> copy = here.glance(id);
       const bool is_short = !goal().met_by(hold.standing());
-      if (copy == nullptr || !copy->counts() || (!is_short && hold.copies.size() <= copies_))
-        continue;
+      if (!copy || !copy->counts || (!is_short && hold.copies.size() <= copies_)) continue;
       const auto before = earlier.find(id);
       const bool is_news = before == earlier.end() || before->second.is_short != is_short;
       hold.first_seen = hold.last_copied = is_news ? began : before->second.since;
       sightings[id] = {hold.first_seen, is_short};
       hold.id = id;
       hold.purpose = copy->purpose;
-      hold.bytes = copy->sums.bytes;
+      hold.bytes = copy->bytes;
       hold.from_listing = true;
       if (copy->made != os::Time::min()) hold.made = copy->made;
       unsettled[copy->session][copy->mark].push_back(std::move(hold));

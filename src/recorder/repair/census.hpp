@@ -16,7 +16,7 @@ class Census {
   using Recorder = protocol::RecorderCondition;
   using Step = protocol::RepairStep<Recorder>;
   using Wish = protocol::Wish<Recorder>;
-  using Count = std::function<protocol::WhichHolds::Reply(const protocol::WhichHolds&)>;
+  using Count = std::function<os::Task<protocol::WhichHolds::Reply>(protocol::WhichHolds)>;
 
   struct Hold : protocol::Replicated<Recorder> {
     HoldId id;

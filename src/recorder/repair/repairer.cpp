@@ -140,6 +140,7 @@ os::Task<protocol::CopyHolds::Reply> Repairer::copy_holds(protocol::CopyHolds or
 
 os::Task<uint64_t> Repairer::copy_hold(HoldId id, const protocol::CopyHolds& order) {
   const os::Address& to = order.to().address();
+  const Pager::Use use = co_await store_.pager.use(id);
   const Copy* copy = store_.holds.find(id);
   if (copy == nullptr || copy->reserved()) co_return co_await copy_from_packs(id, order);
   Keep request = repair_of(copy->hold(), order);
@@ -250,6 +251,7 @@ os::Task<protocol::ListPieces::Reply> Repairer::list_for(os::Address to, Session
 
 os::Task<> Repairer::copy_history(protocol::CopySession order) {
   const SessionId id(order.session());
+  const Pager::Use use = co_await store_.pager.use(id);
   const StepRange steps = format::to_range(order.steps());
   std::vector<protocol::Store> parts;
   if (order.extras()) {
@@ -271,6 +273,7 @@ os::Task<> Repairer::copy_history(protocol::CopySession order) {
 // Rule 14.
 os::Task<protocol::DropSpares::Reply> Repairer::drop_spares(protocol::DropSpares order) {
   const std::vector<HoldId> ids = to_ids<HoldId>(order.holds());
+  const Pager::Uses uses = co_await store_.pager.use(ids);
   for (const HoldId& id : ids) {
     const Copy* copy = store_.holds.find(id);
     if (copy == nullptr || store_.is_overfull()) continue;
@@ -341,8 +344,9 @@ os::Task<> Repairer::mend(HoldId id) {
   }
   const std::vector<ObjectId> missing = copy->pins.missing();
   if (!missing.empty()) {
+    const Bytes session = copy->session.bytes();
     std::vector<os::Address> holders = co_await other_holders(copy->mark);
-    protocol::Fetcher fetcher(host_, std::move(holders));
+    protocol::Fetcher fetcher(host_, std::move(holders), {}, session);
     for (size_t next = 0; next < missing.size();) {
       std::vector<protocol::Wanted> wanted;
       while (next < missing.size() && wanted.size() < kMendBatchObjects) {

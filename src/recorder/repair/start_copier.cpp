@@ -83,6 +83,7 @@ os::Task<> StartCopier::run() {
 
 // It is given no age, or a full recorder would evict its first part to make room for its last.
 os::Task<> StartCopier::send(Job job) {
+  const Pager::Use use = co_await store_.pager.use(job.session);
   const protocol::ListPieces::Reply listed = list_pieces(store_, job.session, job.steps);
   const format::WindowPlan plan =
       format::plan_window({listed.pieces().begin(), listed.pieces().end()}, job.steps);

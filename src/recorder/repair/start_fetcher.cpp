@@ -48,6 +48,7 @@ os::Task<> StartFetcher::run() {
 }
 
 os::Task<bool> StartFetcher::fetch(Job job) {
+  const Pager::Use use = co_await store_.pager.use(job.session);
   const Copy* copy = store_.holds.find(job.window);
   if (copy == nullptr || store_.holds.is_binned(copy->mark)) co_return false;
   const auto hold = format::parse<format::Hold>(copy->summary, "a hold");

@@ -114,6 +114,8 @@ void Reporter::start_over() {
   for (const auto& [id, session] : store_.history.sessions()) backlog_.reports.insert(id);
   backlog_.sessions = backlog_.reports;
   for (const SessionId& id : store_.holds.sessions()) backlog_.sessions.insert(id);
+  backlog_.paged.clear();
+  next_row_ = SessionId();
   backlog_.sessions_due = true;
   backlog_.tombstones_sent = 0;
 }
@@ -164,6 +166,8 @@ os::Task<Inventory> Reporter::next_inventory() {
   if (std::exchange(revocations_sent_, revoked.size()) < revoked.size())
     inventory.mutable_revoked_tokens()->Add(revoked.begin(), revoked.end());
   if (std::exchange(backlog_.sessions_due, false)) co_await add_sessions(inventory);
+  if (!inventory.first()) co_await add_paged(inventory);
+  has_paged_to_list() ? inventory.set_more(true) : next_row_.reset();
   // A hold that was released is never listed as dropped ahead of its tombstone.
   add_tombstones(inventory);
   if (store_.tombstones.has_published_after(backlog_.tombstones_sent)) co_return inventory;
@@ -213,13 +217,15 @@ void Reporter::add_holds(Inventory& inventory) {
   for (int added = 0; added < kEntriesOfAKind && !backlog_.holds.empty(); ++added) {
     const HoldId id = backlog_.holds.extract(backlog_.holds.begin()).value();
     const Copy* copy = store_.holds.find(id);
-    if (copy == nullptr || copy->reserved()) {
+    if (const Row* row = store_.catalogue.find(id)) {
+      backlog_.paged.insert(row->session());
+    } else if (copy == nullptr || copy->reserved()) {
       inventory.add_dropped_holds(id.bytes());
     } else if (!copy->is_unshared()) {
       *inventory.add_holds() = describe(*copy, host_.loop.now());
     }
   }
-  if (!backlog_.holds.empty()) inventory.set_more(true);
+  if (!backlog_.holds.empty() || has_paged_to_list()) inventory.set_more(true);
   backlog_.pressing = false;
 }
 
@@ -229,6 +235,10 @@ os::Task<> Reporter::add_sessions(Inventory& inventory) {
   for (int added = 0; added < kSessionEntries && !backlog_.sessions.empty(); ++added) {
     const SessionId id = backlog_.sessions.extract(backlog_.sessions.begin()).value();
     const bool report_changed = backlog_.reports.erase(id) > 0;
+    if (store_.catalogue.find(id) != nullptr) {
+      backlog_.paged.insert(id);
+      continue;
+    }
     std::optional<protocol::SessionEntry> entry = describe(store_, id);
     if (!entry) {
       inventory.add_dropped_sessions(id.bytes());
@@ -253,6 +263,53 @@ os::Task<> Reporter::add_sessions(Inventory& inventory) {
   }
 }
 
+bool Reporter::has_paged_to_list() const {
+  const Catalogue::Rows& rows = store_.catalogue.rows();
+  return !backlog_.paged.empty() || (next_row_ && rows.lower_bound(*next_row_) != rows.end());
+}
+
+// Session by session, and a full listing in the order of their ids.
+std::vector<SessionId> Reporter::take_some_paged() {
+  const Catalogue::Rows& rows = store_.catalogue.rows();
+  std::vector<SessionId> sessions;
+  size_t entries = 0;
+  const auto add = [&](const SessionId& id) {
+    const Row* row = store_.catalogue.find(id);
+    entries += 1 + (row == nullptr ? 0 : row->holds.size());
+    if (std::ranges::count(sessions, id) == 0) sessions.push_back(id);
+  };
+  while (entries < kEntriesOfAKind && !backlog_.paged.empty())
+    add(backlog_.paged.extract(backlog_.paged.begin()).value());
+  if (!next_row_) return sessions;
+  auto next = rows.lower_bound(*next_row_);
+  for (; entries < kEntriesOfAKind && next != rows.end(); ++next) add(next->first);
+  next_row_ = next == rows.end() ? std::nullopt : std::optional(next->first);
+  return sessions;
+}
+
+os::Task<> Reporter::add_paged(Inventory& inventory) {
+  const std::vector<SessionId> sessions = take_some_paged();
+  if (sessions.empty()) co_return;
+  auto listings = co_await os::attempt(store_.pager.list(sessions));
+  if (!listings) {
+    backlog_.paged.insert(sessions.begin(), sessions.end());
+    co_await os::sleep(host_.loop, kFirstRetry);
+    co_return;
+  }
+  for (size_t i = 0; i < sessions.size(); ++i) {
+    if (std::optional<Inventory>& listing = (*listings)[i]) {
+      inventory.MergeFrom(*listing);
+      if (listing->sessions().empty()) inventory.add_dropped_sessions(sessions[i].bytes());
+      continue;
+    }
+    for (const Copy* copy : store_.holds.of_session(sessions[i])) backlog_.holds.insert(copy->id);
+    backlog_.sessions.insert(sessions[i]);
+    backlog_.reports.insert(sessions[i]);
+    backlog_.sessions_due = true;
+    inventory.set_more(true);
+  }
+}
+
 bool Reporter::has_urgent_news() const {
   const bool has_news = !backlog_.holds.empty() || backlog_.sessions_due;
   return backlog_.wanted_now || backlog_.pressing || (has_news && period_ == kHeartbeat) ||
@@ -261,7 +318,8 @@ bool Reporter::has_urgent_news() const {
 
 bool Reporter::is_backlog_stale() const {
   return backlog_.holds.size() + backlog_.sessions.size() >
-         2 * store_.holds.size() + store_.history.sessions().size() + kMostStaleEntries;
+         2 * store_.holds.size() + store_.history.sessions().size() +
+             store_.catalogue.rows().size() + kMostStaleEntries;
 }
 
 // Attempts slow down to the heartbeat, so a gateway that is down gets no more than one that is up.

@@ -44,6 +44,9 @@ class Reporter {
   void add_tombstones(protocol::Inventory& inventory);
   void add_holds(protocol::Inventory& inventory);
   os::Task<> add_sessions(protocol::Inventory& inventory);
+  bool has_paged_to_list() const;
+  std::vector<SessionId> take_some_paged();
+  os::Task<> add_paged(protocol::Inventory& inventory);
   bool has_urgent_news() const;
   bool is_backlog_stale() const;
   os::Task<std::optional<protocol::Inventory::Reply>> deliver(const protocol::Inventory& inventory,
@@ -56,6 +59,7 @@ class Reporter {
   os::Address gateway_;
   Backlog backlog_;
   uint64_t sequence_;  // It starts anywhere, so that two reporters are never taken for one.
+  std::optional<SessionId> next_row_;  // Of the catalogue, while a full listing has yet to pass it.
   bool first_ = true;
   std::optional<uint64_t> resumes_after_;  // For the next inventory.
   Told<HoldId> told_holds_;

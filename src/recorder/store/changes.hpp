@@ -16,6 +16,7 @@ struct Backlog {
   std::set<HoldId> holds;
   std::set<SessionId> sessions;
   std::set<SessionId> reports;   // Sessions that have a new REPORT.
+  std::set<SessionId> paged;     // Sessions of which all is to be told, from their listings.
   uint64_t tombstones_sent = 0;  // A position in Tombstones::published().
   bool sessions_due = false;
   bool pressing = false;    // It should not wait even for a heartbeat that the gateway has slowed.

@@ -191,8 +191,15 @@ uint64_t weigh_start(const StoredSession& session, ObjectSet& counted) {
 
 }  // namespace
 
+std::optional<int64_t> next_victim_time(const StoredSession& session, const Holds& holds,
+                                        Tier tier) {
+  TICKREC_ASSERT(tier <= Tier::kStarts);
+  const std::optional<Victim> victim = next_victim(session.id(), session, holds, tier, os::Time());
+  return victim ? std::optional(victim->arrived_unix_ms) : std::nullopt;
+}
+
 bool evict(History& history, const Holds& holds, Changes& changes, Tier tier, os::Time now,
-           const std::function<bool()>& enough) {
+           std::optional<int64_t> paged_unix_ms, const std::function<bool()>& enough) {
   std::priority_queue<Victim, std::vector<Victim>, std::greater<>> victims;
   const auto consider = [&](const SessionId& id, const StoredSession& session) {
     if (const auto victim = next_victim(id, session, holds, tier, now)) victims.push(*victim);
@@ -202,6 +209,7 @@ bool evict(History& history, const Holds& holds, Changes& changes, Tier tier, os
   bool took = false;
   while (!victims.empty() && !enough()) {
     const Victim victim = victims.top();
+    if (victim.arrived_unix_ms > paged_unix_ms.value_or(INT64_MAX)) break;
     victims.pop();
     take(history, victim,
          victim.may_spare_start ? last_marked_step(*history.find(victim.session), holds)
@@ -229,26 +237,32 @@ void log_steps_without_base(StoredSession& session, const std::vector<Step>& pas
   if (baseless.empty() || baseless.last() < logged.last()) session.baseless_from.reset();
 }
 
-bool limit_starts(History& history, Changes& changes, uint64_t bytes) {
+Limited limit_starts(History& history, const Catalogue& catalogue, Changes& changes,
+                     uint64_t bytes) {
   std::vector<Victim> victims;
-  uint64_t kept_bytes = 0;
+  uint64_t kept_bytes = catalogue.start_bytes();
   for (const auto& [id, session] : history.sessions()) {
     if (const auto victim = start_of(id, session)) victims.push_back(*victim);
     kept_bytes += session.start_bytes();
   }
-  if (kept_bytes <= bytes) return false;  // Even if they share nothing.
+  if (kept_bytes <= bytes) return {};  // Even if they share nothing.
   std::ranges::sort(victims, std::greater<>());
   ObjectSet counted;
-  uint64_t newer_bytes = 0;
-  const auto first_over = std::ranges::find_if(victims, [&](const Victim& victim) {
-    newer_bytes += weigh_start(*history.find(victim.session), counted);
-    return newer_bytes > bytes;
-  });
-  for (const Victim& victim : std::ranges::subrange(first_over, victims.end())) {
-    take(history, victim);
-    changes.session_changed(victim.session);
+  std::vector<uint64_t> weights;
+  kept_bytes = catalogue.start_bytes();
+  for (const Victim& victim : victims)
+    kept_bytes += weights.emplace_back(weigh_start(*history.find(victim.session), counted));
+  const int64_t paged_unix_ms = catalogue.first_key(Order::kStart).value_or(INT64_MAX);
+  Limited limited;
+  for (; kept_bytes > bytes && !victims.empty() && victims.back().arrived_unix_ms <= paged_unix_ms;
+       victims.pop_back(), weights.pop_back()) {
+    take(history, victims.back());
+    changes.session_changed(victims.back().session);
+    kept_bytes -= weights.back();
+    limited.took = true;
   }
-  return first_over != victims.end();
+  limited.needs_paged = kept_bytes > bytes && paged_unix_ms != INT64_MAX;
+  return limited;
 }
 
 bool limit_made_bases(History& history, const Holds& holds, Changes& changes, uint64_t bytes) {

@@ -21,11 +21,21 @@ enum class Tier : uint8_t {
   kLiveLog,         // All but the last window's.
 };
 
-// Evicts from `tier` until it is empty or `enough`. False if there was nothing to take.
+// When the next thing arrived that one of the first three tiers would take from the session.
+std::optional<int64_t> next_victim_time(const StoredSession& session, const Holds& holds,
+                                        Tier tier);
+
+// Evicts from `tier` until it is empty or `enough`, but nothing that arrived after `paged_unix_ms`,
+// when the turn of a session that is paged out comes. False if there was nothing to take.
 bool evict(History& history, const Holds& holds, Changes& changes, Tier tier, os::Time now,
-           const std::function<bool()>& enough);
-// Evicts from kStarts until that takes at most `bytes`. False if it already did.
-bool limit_starts(History& history, Changes& changes, uint64_t bytes);
+           std::optional<int64_t> paged_unix_ms, const std::function<bool()>& enough);
+struct Limited {
+  bool took = false;
+  bool needs_paged = false;  // The next to go is paged out.
+};
+// Evicts from kStarts until that takes at most `bytes`, with those that are paged out.
+Limited limit_starts(History& history, const Catalogue& catalogue, Changes& changes,
+                     uint64_t bytes);
 // Removes the oldest bases that can be made again, until they take at most `bytes`. The newest few
 // stay whatever they take, since their readers may still be fetching them. False if none went.
 bool limit_made_bases(History& history, const Holds& holds, Changes& changes, uint64_t bytes);

@@ -63,7 +63,7 @@ void History::end(const SessionId& id) {
   if (session.ended()) return;
   session.end();
   session.live = false;
-  volume_.try_write(session.record, Lane::kPieces);
+  write_flags(session);
 }
 
 void History::remove(const SessionId& id) {
@@ -75,7 +75,7 @@ void History::note_that_recipe_works(const SessionId& id) {
   const auto found = sessions_.find(id);
   if (found == sessions_.end() || found->second.recipe_has_worked()) return;
   found->second.note_that_recipe_works();
-  volume_.try_write(found->second.record, Lane::kPieces);
+  write_flags(found->second);
   changes_.session_changed(id);
   if (found->second.ended()) changes_.hurry_sessions();
 }
@@ -90,7 +90,7 @@ void History::drop_recipe(const SessionId& id) {
 void History::expire() {
   std::erase_if(unfinished_,
                 [this](const auto& entry) { return entry.second.expires <= loop_.now(); });
-  oldest_log_unix_ms_.reset();
+  oldest_log_unix_ms_ = catalogue_.first_key(Order::kOldestLog);
   for (auto entry = sessions_.begin(); entry != sessions_.end();) {
     auto& [id, session] = *entry++;
     if (const auto log = session.after_start(Piece::LOG); !log.empty()) {
@@ -111,26 +111,52 @@ void History::remove_damaged() {
   }
 }
 
-void History::adopt_session(const Place& place, BytesView payload) {
-  const SessionEntry entry = SessionEntry::decode(payload);
+StoredSession& History::page_in(BytesView entry,
+                                const google::protobuf::RepeatedPtrField<Bytes>& pieces,
+                                bool may_be_live) {
+  const SessionEntry decoded = SessionEntry::decode(entry);
+  StoredSession& session =
+      sessions_.try_emplace(SessionId(decoded.info.id()), decoded, objects_).first->second;
+  for (const Bytes& payload : pieces) {
+    const PieceEntry piece = PieceEntry::decode(payload);
+    session.add(piece, Pins(objects_, piece.piece));
+    if (may_be_live) note_arrival(session, piece.arrived_unix_ms);
+  }
+  if (session.remove_damaged()) changes_.session_changed(session.id());
+  return session;
+}
+
+void History::note_table(const SessionId& id) {
+  if (const auto found = sessions_.find(id); found != sessions_.end())
+    found->second.has_later_table = true;
+}
+
+void History::adopt_session(const Place& place, const SessionEntry& entry) {
   StoredSession& session =
       sessions_.try_emplace(SessionId(entry.info.id()), entry, objects_).first->second;
   if (entry.ended) session.end();
   if (entry.recipe_has_worked) session.note_that_recipe_works();
+  session.set_generation(std::max(session.generation(), entry.generation));
   // Flags are only ever set, so the latest entry has them all.
-  if (entry.ended == session.ended() && entry.recipe_has_worked == session.recipe_has_worked())
+  if (entry.ended == session.ended() && entry.recipe_has_worked == session.recipe_has_worked() &&
+      entry.generation == session.generation())
     session.record.settle(place);
 }
 
 void History::adopt_piece(const Place& place, BytesView payload) {
+  const auto found = sessions_.find(ByteReader(payload).fixed<SessionId>());
+  if (found == sessions_.end()) return;
   const PieceEntry entry = PieceEntry::decode(payload);
-  const auto found = sessions_.find(entry.session);
-  if (found == sessions_.end() || !objects_.has_all(entry.piece)) return;
+  if (!objects_.has_all(entry.piece)) return;
 
   StoredSession& session = found->second;
   StoredPiece* stored = session.add(entry, Pins(objects_, entry.piece));
   if (stored != nullptr) stored->settle(place);
-  const std::chrono::milliseconds age(loop_.unix_ms() - entry.arrived_unix_ms);
+  note_arrival(session, entry.arrived_unix_ms);
+}
+
+void History::note_arrival(StoredSession& session, int64_t unix_ms) const {
+  const std::chrono::milliseconds age(loop_.unix_ms() - unix_ms);
   if (age < kLiveSilence) session.heard = std::max(session.heard, loop_.now() - std::max(age, 0ms));
 }
 
@@ -149,12 +175,24 @@ StoredSession& History::open(const format::SessionInfo& info) {
   const SessionId id(info.id());
   auto found = sessions_.find(id);
   if (found == sessions_.end()) {
+    TICKREC_ASSERT(catalogue_.find(id) == nullptr);  // Rule 50.
     found = sessions_.try_emplace(id, SessionEntry{false, info}, objects_).first;
     changes_.hurry_sessions();
   }
   StoredSession& session = found->second;
-  if (!session.record.placed()) volume_.write(session.record, Lane::kPieces);
+  if (!session.record.placed() || session.has_later_table) write_record(session);
   return session;
+}
+
+void History::write_record(StoredSession& session) {
+  session.set_generation(catalogue_.generation());
+  volume_.write(session.record, Lane::kPieces);
+  session.has_later_table = false;
+}
+
+void History::write_flags(StoredSession& session) {
+  session.set_generation(catalogue_.generation());
+  if (volume_.try_write(session.record, Lane::kPieces)) session.has_later_table = false;
 }
 
 void History::add(StoredSession& session, const PieceEntry& entry, Pins pins) {

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "protocol/recorder.pb.h"
+#include "recorder/store/catalogue.hpp"
 #include "recorder/store/changes.hpp"
 #include "recorder/store/stored_session.hpp"
 
@@ -13,13 +14,14 @@ namespace tickrec::recorder {
 
 // What uplinks stream: the pieces of every session, which eviction may take. Eviction leaves no
 // trace on disk. A restart may bring back a piece whose bytes are all still there, which is
-// harmless.
+// harmless. It has only the sessions that are in memory: see Pager.
 class History {
  public:
   using Sessions = std::map<SessionId, StoredSession>;
 
-  History(os::Loop& loop, Volume& volume, ObjectTable& objects, Changes& changes)
-      : loop_(loop), volume_(volume), objects_(objects), changes_(changes) {}
+  History(os::Loop& loop, Volume& volume, ObjectTable& objects, const Catalogue& catalogue,
+          Changes& changes)
+      : loop_(loop), volume_(volume), objects_(objects), catalogue_(catalogue), changes_(changes) {}
 
   // Takes each piece whose objects are all here or in `objects`, and returns what the rest lack.
   // The objects that they do have are kept for a while. The request must be valid.
@@ -36,8 +38,15 @@ class History {
   void expire();
   void remove_damaged();
 
+  // For the pager. Nobody is told, unless a piece has lost an object.
+  StoredSession& page_in(BytesView entry, const google::protobuf::RepeatedPtrField<Bytes>& pieces,
+                         bool may_be_live);
+  void page_out(const SessionId& id) { sessions_.erase(id); }
+  // All that it has now is going into a table.
+  void note_table(const SessionId& id);
+
   // For recovery: all sessions first, then the pieces.
-  void adopt_session(const Place& place, BytesView payload);
+  void adopt_session(const Place& place, const SessionEntry& entry);
   void adopt_piece(const Place& place, BytesView payload);
 
   Sessions& sessions() { return sessions_; }
@@ -63,11 +72,16 @@ class History {
 
   StoredSession& open(const format::SessionInfo& info);
   void add(StoredSession& session, const PieceEntry& entry, Pins pins);
+  void note_arrival(StoredSession& session, int64_t unix_ms) const;
+  void write_record(StoredSession& session);
+  // The same, but a failure is only logged.
+  void write_flags(StoredSession& session);
   bool is_live(const StoredSession& session) const;
 
   os::Loop& loop_;
   Volume& volume_;
   ObjectTable& objects_;
+  const Catalogue& catalogue_;
   Changes& changes_;
   Sessions sessions_;
   std::map<UnfinishedKey, Unfinished> unfinished_;

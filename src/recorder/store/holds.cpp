@@ -138,6 +138,8 @@ Copy& Holds::reserve(const format::Hold& hold, const SharedLists& lists, const B
 void Holds::set_state(Copy& copy, Copy::State state) {
   const bool was_reserved = copy.reserved();
   if (std::exchange(copy.state, state) == state) return;
+  // What mends it will lie where its table does not say.
+  if (std::exchange(copy.is_in_table, false)) volume_.try_write(copy.record, Lane::kHolds);
   review_receipt(copy);
   reserved_.erase(copy.id);
   mended_ += damaged_.erase(copy.id);
@@ -167,14 +169,15 @@ void Holds::set_outside_share(Copy& copy, bool outside) {
 }
 
 void Holds::put_in_bin(const MarkId& mark, uint64_t version) {
-  if (!by_mark_.contains(mark)) return;
-  bin_.insert_or_assign(mark, version);
+  const std::optional<SessionId> session = session_of(mark);
+  if (!session) return;
+  if (std::exchange(bin_[mark], version) != version) catalogue_.note_due(*session);
   newly_binned_.push_back(mark);
   review_bin(mark);
 }
 
 void Holds::take_from_bin(const MarkId& mark) {
-  bin_.erase(mark);
+  if (bin_.erase(mark) > 0) catalogue_.note_due(session_of(mark).value());
   review_bin(mark);
 }
 
@@ -187,7 +190,7 @@ void Holds::review_bin(const MarkId& mark) {
 
 // If it is lost, the next keeper that is heard tells of the bin again.
 void Holds::review_receipt(Copy& copy) {
-  if (copy.reserved()) return;
+  if (copy.reserved() || copy.is_in_table) return;
   const auto binned = bin_.find(copy.mark);
   const uint64_t version = binned == bin_.end() ? 0 : binned->second;
   Receipt::Content& content = copy.receipt.content;
@@ -229,28 +232,78 @@ void Holds::end(Copy& copy) {
     changes_.mark_changed(copy.mark);
     changes_.session_changed(copy.session);
   }
+  if (!copy.reserved()) catalogue_.note_due(copy.session);
+  const MarkId mark = copy.mark;
+  forget(copy);
+  if (!by_mark_.contains(mark)) bin_.erase(mark);
+}
+
+void Holds::end_paged(const HoldId& id) {
+  const Glance ended = glance(id).value();
+  catalogue_.end(id);
+  changes_.hold_changed(id);
+  changes_.mark_changed(ended.mark);
+  changes_.session_changed(ended.session);
+  if (!session_of(ended.mark)) bin_.erase(ended.mark);
+}
+
+void Holds::end_of_mark(const MarkId& mark, const std::function<bool(const HoldId&)>& is_covered) {
+  for (const HoldId& id : of_mark(mark)) {
+    if (is_covered(id)) end(copies_.at(id));
+  }
+  if (const Row* row = catalogue_.find(mark)) {
+    for (const Row::Hold& hold : row->holds) {
+      if (hold.mark == mark && !hold.has_ended && is_covered(hold.id)) end_paged(hold.id);
+    }
+  }
+}
+
+void Holds::forget(Copy& copy) {
+  const HoldId id = copy.id;
   coverages_.erase(copy.session);
   unlist(by_mark_, copy.mark, id);
   unshared_.erase({copy.arrived, id});
-  if (!copy.is_a_stripe()) unlist(by_session_, copy.session, id);
+  unlist(copy.is_a_stripe() ? stripes_ : by_session_, copy.session, id);
   reserved_.erase(id);
   damaged_.erase(id);
-  if (!by_mark_.contains(copy.mark)) bin_.erase(copy.mark);
   count_record(copy, -1);
   copies_.erase(id);
 }
 
 void Holds::drop(Copy& copy) {
   if (!copy.reserved() && !copy.is_unshared()) lately_moved_[copy.mark] = loop_.now();
-  if (copy.record.placed()) {
-    const Place place = copy.record.place();
-    Bytes payload;
-    ByteWriter(payload).fixed(place.segment->id());
-    ByteWriter(payload).fixed(place.offset);
-    // Until this is written, a restart brings back a spare copy, and no more.
-    volume_.try_write(add_erasure(payload), Lane::kHolds);
-  }
+  if (copy.record.placed()) erase_record(copy.record.place());
   end(copy);
+}
+
+// Until this is written, a restart brings back a spare copy, and no more.
+void Holds::erase_record(const Place& place) {
+  Bytes payload;
+  ByteWriter(payload).fixed(place.segment->id());
+  ByteWriter(payload).fixed(place.offset);
+  volume_.try_write(add_erasure(payload), Lane::kHolds);
+}
+
+bool Holds::is_erased(const Place& place) const {
+  return erasures_.contains({place.segment->id(), place.offset});
+}
+
+void Holds::page_in(const format::Hold& hold, const SharedLists& lists) {
+  if (copies_.contains(HoldId(hold.id()))) return;
+  Copy& copy = add(hold, lists);
+  copy.state = Copy::State::kComplete;
+  copy.is_in_table = true;
+  reserved_.erase(copy.id);
+  if (copy.is_a_stripe() && is_binned(copy.mark)) newly_binned_.push_back(copy.mark);
+  review(copy);
+}
+
+void Holds::page_out(const SessionId& session) {
+  for (const Copy* found : all_of_session(session)) {
+    Copy& copy = copies_.at(found->id);
+    if (copy.record.placed()) erase_record(copy.record.place());
+    forget(copy);
+  }
 }
 
 bool Holds::drop_an_unshared(std::optional<TeamNumber> team) {
@@ -293,8 +346,12 @@ void Holds::expire() {
     if (copy.expires <= loop_.now()) drop(copy);
   }
   std::erase_if(erasures_, [this](const auto& erasure) {
-    return !volume_.segments().contains(erasure.first.first);
+    return volume_.find(erasure.first.first) == nullptr;
   });
+  for (const HoldId& id : damaged_) {
+    HoldRecord& record = copies_.at(id).record;
+    if (!record.placed() && !volume_.try_write(record, Lane::kHolds)) break;
+  }
   for (auto& [erased, erasure] : erasures_) {
     if (!erasure.placed() && !volume_.try_write(erasure, Lane::kHolds)) break;
   }
@@ -312,10 +369,19 @@ void Holds::adopt_erasure(const Place& place, BytesView payload) {
   add_erasure(payload).settle(place);
 }
 
+void Holds::adopt_bin(const Row& row) {
+  for (const Row::Hold& hold : row.holds) {
+    if (!hold.has_ended && hold.release_version > 0) bin_[hold.mark] = hold.release_version;
+  }
+}
+
 void Holds::adopt(const format::Hold& hold, const SharedLists& lists, const Place& place,
                   const FoundReceipt* receipt) {
-  if (erasures_.contains({place.segment->id(), place.offset})) return;
-  if (copies_.contains(HoldId(hold.id()))) return;
+  if (Copy* known = find(HoldId(hold.id()))) {
+    // It may have been mended since its table was written.
+    if (std::exchange(known->is_in_table, false)) known->record.settle(place);
+    return;
+  }
   Copy& copy = add(hold, lists);
   if (receipt == nullptr && !copy.pins.present()) {
     copy.expires = os::Time::min();  // A reservation that the restart cut short.
@@ -328,6 +394,49 @@ void Holds::adopt(const format::Hold& hold, const SharedLists& lists, const Plac
     if (const uint64_t version = receipt->second.release_version) put_in_bin(copy.mark, version);
   }
   set_state(copy, copy.pins.present() ? Copy::State::kComplete : Copy::State::kDamaged);
+}
+
+std::optional<SessionId> Holds::session_of(const MarkId& mark) const {
+  if (const auto found = by_mark_.find(mark); found != by_mark_.end())
+    return copies_.at(*found->second.begin()).session;
+  const Row* row = catalogue_.find(mark);
+  return row == nullptr ? std::nullopt : std::optional(row->session());
+}
+
+std::optional<Holds::Glance> Holds::glance(const HoldId& id) const {
+  if (const Copy* copy = find(id))
+    return Glance{copy->mark,       copy->session,  copy->purpose,
+                  copy->sums.bytes, copy->counts(), copy->made};
+  const Row* row = catalogue_.find(id);
+  if (row == nullptr) return std::nullopt;
+  const Row::Hold& hold = *std::ranges::find(row->holds, id, &Row::Hold::id);
+  return Glance{hold.mark,  row->session(),      static_cast<format::Hold::Purpose>(hold.purpose),
+                hold.bytes, !hold.is_unshared(), os::Time::min()};
+}
+
+std::vector<HoldId> Holds::all_ids() const {
+  std::vector<HoldId> all = ids();
+  for (const auto& [session, row] : catalogue_.rows()) {
+    for (const Row::Hold& hold : row->holds) {
+      if (row->is_out && !hold.has_ended) all.push_back(hold.id);
+    }
+  }
+  return all;
+}
+
+std::vector<MarkId> Holds::marks(const MarkId& first, size_t most) const {
+  std::vector<MarkId> marks;
+  const auto add_from = [&](const auto& index) {
+    size_t left = most;
+    for (auto next = index.lower_bound(first); next != index.end() && left-- > 0; ++next)
+      marks.push_back(next->first);
+    return marks.size();
+  };
+  const auto in_memory = static_cast<ptrdiff_t>(add_from(by_mark_));
+  add_from(catalogue_.by_mark());
+  std::inplace_merge(marks.begin(), marks.begin() + in_memory, marks.end());
+  marks.resize(std::min(marks.size(), most));
+  return marks;
 }
 
 Copy* Holds::find(const HoldId& id) {
@@ -350,6 +459,16 @@ std::vector<const Copy*> Holds::of_session(const SessionId& session) const {
   for (const HoldId& id : found->second) {
     const Copy& copy = copies_.at(id);
     if (!copy.reserved()) copies.push_back(&copy);
+  }
+  return copies;
+}
+
+std::vector<const Copy*> Holds::all_of_session(const SessionId& session) const {
+  std::vector<const Copy*> copies;
+  for (const auto* index : {&by_session_, &stripes_}) {
+    if (const auto found = index->find(session); found != index->end()) {
+      for (const HoldId& id : found->second) copies.push_back(&copies_.at(id));
+    }
   }
   return copies;
 }
@@ -397,20 +516,22 @@ uint64_t Holds::weigh(const std::set<MarkId>& marks) const {
 }
 
 void Holds::require_same_session(const format::Hold& hold) const {
-  const auto others = by_mark_.find(MarkId(hold.mark().id()));
-  if (others == by_mark_.end()) return;
-  if (copies_.at(*others->second.begin()).session != SessionId(hold.session().id())) {
-    fail(Cause::kInvalid, "mark {} is of another session; use a new id", others->first);
-  }
+  const MarkId mark(hold.mark().id());
+  const SessionId session(hold.session().id());
+  if (session_of(mark).value_or(session) != session)
+    fail(Cause::kInvalid, "mark {} is of another session; use a new id", mark);
+  if (const HoldId id(hold.id()); catalogue_.find(id) != nullptr)
+    fail(Cause::kInvalid, "hold {} is already here with other content; use a new id", id);
 }
 
 Copy& Holds::add(const format::Hold& hold, const SharedLists& lists) {
+  TICKREC_ASSERT(catalogue_.find(SessionId(hold.session().id())) == nullptr);  // Rule 50.
   const TeamNumber team = teams_.of(SessionId(hold.session().id()));
   Copy& copy = copies_.try_emplace(HoldId(hold.id()), hold, lists, objects_, team).first->second;
   copy.arrived = loop_.now();
   by_mark_[copy.mark].insert(copy.id);
   if (copy.is_unshared()) unshared_.emplace(copy.arrived, copy.id);
-  if (!copy.is_a_stripe()) by_session_[copy.session].insert(copy.id);
+  (copy.is_a_stripe() ? stripes_ : by_session_)[copy.session].insert(copy.id);
   reserved_.insert(copy.id);
   count_record(copy, 1);
   review_share(copy);

@@ -238,6 +238,8 @@ protocol::Usage describe_usage(const Store& store) {
   counters["evicted_bytes"] = store.reclaimer.evicted_bytes();
   counters["lost_objects"] = store.volume.lost_objects();
   counters["mended_holds"] = store.holds.mended();
+  counters["paged_in_sessions"] = store.pager.page_ins();
+  counters["paged_out_sessions"] = store.pager.page_outs();
   counters["peak_used_bytes"] = store.volume.peak_used_bytes();
   for (const auto& [purpose, bytes] : store.volume.written_bytes()) {
     counters[fmt::format("written_{}_bytes", purpose)] = bytes;

@@ -119,9 +119,25 @@ bool ObjectTable::adopt(const ObjectId& id, const Place& place, bool verified) {
 }
 
 void ObjectTable::forget_unpinned() {
+  keeps_unpinned_ = false;
   const std::vector<ObjectNumber> all(numbers_.begin(), numbers_.end());
   for (const ObjectNumber number : all) {
     if (at(number).pins == 0) erase(number);
+  }
+}
+
+void ObjectTable::forget_unpinned(std::span<const ObjectId> ids) {
+  if (keeps_unpinned_) return;
+  for (const ObjectId& id : ids) {
+    const std::optional<ObjectNumber> number = number_of(id);
+    if (number && at(*number).pins == 0) erase(*number);
+  }
+}
+
+void ObjectTable::trust_held(std::span<const ObjectId> ids) {
+  for (const ObjectId& id : ids) {
+    const std::optional<ObjectNumber> number = number_of(id);
+    if (number && at(*number).held_pins > 0) change(*number).set_verified();
   }
 }
 
@@ -234,6 +250,13 @@ Pins::Pins(ObjectTable& table, const format::Hold& hold, std::span<const Pins* c
   finish(numbers);
 }
 
+Pins::Pins(ObjectTable& table, const Pins& other, TeamNumber team)
+    : table_(table), strength_(Strength::kHeld), team_(team) {
+  std::vector<ObjectNumber> numbers;
+  for (const ObjectNumber number : other.numbers()) add(number, numbers);
+  finish(numbers);
+}
+
 Pins::Pins(Pins&& other) noexcept
     : table_(other.table_),
       count_(std::exchange(other.count_, 0)),
@@ -251,7 +274,7 @@ Pins::~Pins() {
     StoredObject& object = table_.change(number);
     if (strength_ != Strength::kEvictable)
       table_.change_held_pins(object, -1, is_outside_share() ? -1 : 0, team_);
-    if (--object.pins == 0) table_.erase(number);
+    if (--object.pins == 0 && !table_.keeps_unpinned_) table_.erase(number);
   }
   if (count_ > kFew) delete[] many_;
 }
@@ -286,6 +309,7 @@ bool Pins::add(ObjectNumber number, std::vector<ObjectNumber>& numbers) {
   StoredObject& object = table_.change(number);
   if (std::exchange(object.being_pinned, true)) return false;
   ++object.pins;
+  if (!table_.is_from_table_) object.wake();
   if (strength_ == Strength::kHeld) table_.change_held_pins(object, 1, 0, team_);
   numbers.push_back(number);
   return true;
@@ -299,7 +323,7 @@ void Pins::add(const Piece& piece, std::vector<ObjectNumber>& numbers) {
     StoredObject& object = table_.change(number);
     unexplained_bytes -= std::min<uint64_t>(unexplained_bytes, object.content_bytes);
     if (!add(number, numbers)) continue;
-    if (object.pins == 1) object.kind = piece.kind();
+    if (object.kind == Piece::KIND_UNKNOWN) object.kind = piece.kind();
     if (!object.placed() && object.content_bytes == 0) unseen.push_back(&object);
   }
   // A reservation counts in the share before its objects are here to be measured.

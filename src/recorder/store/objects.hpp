@@ -42,6 +42,18 @@ class ObjectTable {
  public:
   enum class Arrival : uint8_t { kStream, kHold, kRepair };
 
+  // While one lives, new pins are those of a table, which says where its objects are. Any other pin
+  // wakes the object's segment, since a restart must then find the object by itself.
+  class FromTable {
+   public:
+    explicit FromTable(ObjectTable& table) : table_(table) { table_.is_from_table_ = true; }
+    FromTable(const FromTable&) = delete;
+    ~FromTable() { table_.is_from_table_ = false; }
+
+   private:
+    ObjectTable& table_;
+  };
+
   explicit ObjectTable(Volume& volume) : volume_(volume) {}
   ObjectTable(const ObjectTable&) = delete;
 
@@ -60,7 +72,12 @@ class ObjectTable {
 
   // For recovery. adopt() is false if the object already has a place.
   bool adopt(const ObjectId& id, const Place& place, bool verified);
+  void keep_unpinned() { keeps_unpinned_ = true; }  // Until the next.
   void forget_unpinned();
+  void forget_unpinned(std::span<const ObjectId> ids);
+  // Those of them that are held were verified before they were paged out.
+  void trust_held(std::span<const ObjectId> ids);
+  size_t size() const { return numbers_.size(); }
   const StoredObject* find(const ObjectId& id) const;
   std::optional<ObjectNumber> number_of(const ObjectId& id) const;
   const StoredObject& at(ObjectNumber number) const {
@@ -106,6 +123,8 @@ class ObjectTable {
   uint64_t held_bytes_ = 0;
   uint64_t outside_share_bytes_ = 0;
   std::vector<uint64_t> team_bytes_;
+  bool keeps_unpinned_ = false;
+  bool is_from_table_ = false;
   // Of each object's `held_pins`. Most objects have none, so it is not in StoredObject.
   boost::unordered_flat_map<const StoredObject*, uint32_t> pins_outside_share_;
 };
@@ -119,6 +138,8 @@ class Pins {
   // With all that `listed` pin.
   Pins(ObjectTable& table, const format::Hold& hold, std::span<const Pins* const> listed,
        TeamNumber team);
+  // Holds all that `other` pins.
+  Pins(ObjectTable& table, const Pins& other, TeamNumber team);
   Pins(Pins&& other) noexcept;
   ~Pins();
 

@@ -7,6 +7,7 @@
 #include "ledger/options.hpp"
 #include "os/host.hpp"
 #include "protocol/recent_tombstones.hpp"
+#include "recorder/store/paging_options.hpp"
 
 namespace tickrec::cold {
 class Bucket;
@@ -48,6 +49,7 @@ struct RecorderOptions {
   double start_share = 1;  // Of what marks leave of their share, for marked sessions' starts.
   // A room's token that the cluster has, even if no room has used it here. May be empty.
   std::string first_team;
+  PagingOptions paging;
   unsigned copies = 3;
   os::Duration tombstone_recency = protocol::kTombstoneRecency;  // As the gateways'. For tests.
   // Up to this many recorders, a look-up asks them all, and no registrars are needed.

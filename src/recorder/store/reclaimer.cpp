@@ -23,6 +23,20 @@ constexpr uint64_t kLeastGainBytes = 9 * limits::kKiB;
 // To close a segment early costs the next mark a new file, so it must save a restart some time.
 constexpr uint64_t kLeastOpenGainBytes = limits::kMiB;
 
+// To empty a segment costs a new table for each session that claims it, and the next few segments
+// have much the same sessions.
+constexpr size_t kSegmentsReleasedAtOnce = 8;
+constexpr size_t kClaimantsAtOnce = 256;
+constexpr size_t kSparseShelved = 64;
+// So that the search takes about a hundredth of the time, however large the disk.
+constexpr os::Duration kPauseForShelvedSegment = 10us;
+
+std::optional<Order> order_of(Tier tier) {
+  if (tier == Tier::kOldExtras) return Order::kExtras;
+  if (tier == Tier::kOldLog) return Order::kLog;
+  return tier == Tier::kStarts ? std::optional(Order::kStart) : std::nullopt;
+}
+
 // The ledger's open segments are its reserve.
 bool is_reserve(const Segment& segment) {
   return segment.lane() == Lane::kLedger && !segment.closed();
@@ -50,7 +64,9 @@ bool slows_a_restart(const Segment& segment) {
   const uint64_t least_gain_bytes = segment.closed() ? kLeastGainBytes : kLeastOpenGainBytes;
   // A dead hold costs a restart as much as a live one, and holds are few beside pieces.
   const uint64_t live_bytes = segment.live_bytes();
-  const uint64_t most_dead_bytes = segment.lane() == Lane::kHolds ? live_bytes / 8 : 3 * live_bytes;
+  const uint64_t most_dead_bytes =
+      segment.lane() == Lane::kHolds || segment.lane() == Lane::kCatalogue ? live_bytes / 8
+                                                                           : 3 * live_bytes;
   if (segment.has_objects() || is_reserve(segment) ||
       live_bytes + most_dead_bytes + least_gain_bytes > segment.size())
     return false;
@@ -61,11 +77,14 @@ bool slows_a_restart(const Segment& segment) {
 }  // namespace
 
 Reclaimer::Reclaimer(os::Loop& loop, Volume& volume, History& history, const Holds& holds,
-                     Changes& changes, std::function<uint64_t()> share_bytes)
+                     const Catalogue& catalogue, Pager& pager, Changes& changes,
+                     std::function<uint64_t()> share_bytes)
     : loop_(loop),
       volume_(volume),
       history_(history),
       holds_(holds),
+      catalogue_(catalogue),
+      pager_(pager),
       changes_(changes),
       share_bytes_(std::move(share_bytes)),
       budget_(volume.capacity()),
@@ -116,7 +135,7 @@ bool Reclaimer::admit_base(uint64_t bytes, bool is_first) {
   const uint64_t limit_bytes = is_first ? budget_.for_first_bases() : budget_.for_later_bases();
   if (bytes <= limit_bytes && holds_.held_bytes() <= limit_bytes - bytes) {
     // Ended sessions can go later, as its objects come.
-    if (volume_.live_bytes() + bytes <= limit_bytes ||
+    if (volume_.live_bytes() + bytes <= limit_bytes + catalogue_.history_bytes() ||
         holds_.held_bytes() + history_.live_sessions_bytes() + bytes <= budget_.live_target())
       return true;
     evict_down_to(limit_bytes - bytes, is_first ? Tier::kSilentSessions : Tier::kRecentExtras);
@@ -126,8 +145,13 @@ bool Reclaimer::admit_base(uint64_t bytes, bool is_first) {
   return false;
 }
 
-void Reclaimer::admit_backlog(uint64_t bytes) {
-  if (bytes <= budget_.live_target()) evict_down_to(budget_.live_target() - bytes, Tier::kOldLog);
+os::Task<> Reclaimer::admit_backlog(uint64_t bytes) {
+  const os::Time deadline = loop_.now() + kWriterPatience;
+  while (bytes <= budget_.live_target()) {
+    evict_down_to(budget_.live_target() - bytes, Tier::kOldLog);
+    if (!must_evict_for(bytes) || !awaited_order_ || loop_.now() >= deadline) break;
+    co_await page_in_victims();
+  }
   if (must_evict_for(bytes)) fail_for_room(bytes);
 }
 
@@ -170,16 +194,30 @@ os::Task<> Reclaimer::run() {
 
 os::Task<bool> Reclaimer::reclaim_some() {
   volume_.measure_capacity();
-  const bool evicted = evict_some();
+  bool evicted = evict_some();
+  victims_.clear();
+  if (awaited_order_ || are_paged_starts_over_) {
+    co_await page_in_victims();
+    evict_some();
+    evicted = true;
+  }
+  // If that fails, it may be compaction that mends it.
+  const bool is_pressed = wanted_bytes_ > 0 || volume_.used_bytes() > budget_.for_streams();
+  os::Outcome<bool> released =
+      co_await os::attempt(release_claims(is_pressed ? 1 : kSegmentsReleasedAtOnce));
 
+  volume_.shelve_idle();
   std::vector<std::shared_ptr<Segment>> empty = empty_segments();
   const bool removed = !empty.empty();
   co_await volume_.remove(std::move(empty));
-  if (evicted || removed) co_return true;
+  if (evicted || removed || (released && *released)) co_return true;
 
   std::shared_ptr<Segment> segment = segment_to_compact();
   if (!segment) {
-    if (stuck_.empty()) {
+    if (released) released = co_await os::attempt(release_claims(1));
+    if (released && *released) co_return true;
+    if (!released && released.error().cause() != Cause::kDiskFull) throw Error(released.error());
+    if (stuck_.empty() && released) {
       co_await volume_.keep_spare_file();
       co_return false;
     }
@@ -201,6 +239,7 @@ os::Task<bool> Reclaimer::reclaim_some() {
 bool Reclaimer::evict_some() {
   const uint64_t live = volume_.live_bytes();
   const uint64_t goal = live - std::min(live, budget_.eviction_batch());
+  awaited_order_.reset();
   if (!must_evict_for(wanted_bytes_)) return false;
   if (evict_down_to(goal, Tier::kOldLog)) return true;
   if (live + wanted_bytes_ <= budget_.live_most()) return false;
@@ -211,16 +250,25 @@ bool Reclaimer::evict_some() {
 bool Reclaimer::evict_down_to(uint64_t live_bytes, Tier last_tier) {
   const uint64_t before = volume_.live_bytes();
   const auto enough = [&] { return volume_.live_bytes() <= live_bytes; };
+  awaited_order_.reset();
   bool took = !enough() && limit_made_bases(history_, holds_, changes_, budget_.for_made_bases());
-  for (int number = 0; number <= static_cast<int>(last_tier) && !enough(); ++number) {
+  for (int number = 0; number <= static_cast<int>(last_tier) && !enough() && !awaited_order_;
+       ++number) {
     const auto tier = static_cast<Tier>(number);
-    const bool took_of_tier = evict(history_, holds_, changes_, tier, loop_.now(), enough);
+    const std::optional<Order> order = order_of(tier);
+    const std::optional<int64_t> paged_unix_ms =
+        order ? catalogue_.first_key(*order) : std::nullopt;
+    const bool took_of_tier =
+        evict(history_, holds_, changes_, tier, loop_.now(), paged_unix_ms, enough);
+    if (paged_unix_ms && !enough()) awaited_order_ = order;
     if (tier == Tier::kOldLog) {
       // Sessions' starts outlast newer history only in what marks leave of their share.
       const uint64_t unused_bytes = share_bytes_() - std::min(share_bytes_(), holds_.held_bytes());
       const auto most_bytes =
           static_cast<uint64_t>(start_share_ * static_cast<double>(unused_bytes));
-      took = limit_starts(history_, changes_, most_bytes) || took;
+      const Limited starts = limit_starts(history_, catalogue_, changes_, most_bytes);
+      took = took || starts.took;
+      are_paged_starts_over_ = starts.needs_paged;
     }
     if (!took_of_tier) continue;
     took = true;
@@ -231,31 +279,129 @@ bool Reclaimer::evict_down_to(uint64_t live_bytes, Tier last_tier) {
   return took;
 }
 
+// They stay in memory until eviction has had its turn.
+os::Task<> Reclaimer::page_in_victims() {
+  std::vector<Order> orders;
+  if (std::exchange(are_paged_starts_over_, false)) orders.push_back(Order::kStart);
+  if (awaited_order_) orders.push_back(*awaited_order_);
+  for (const Order order : orders) {
+    Pager::Uses uses = co_await pager_.borrow_first(
+        order, budget_.eviction_batch(),
+        order == Order::kStart ? &Row::Head::start_bytes : &Row::Head::history_bytes);
+    std::ranges::move(uses, std::back_inserter(victims_));
+  }
+}
+
+// A segment in which nothing lives may still be claimed by rows whose sessions have changed since.
+// False unless there were at least `fewest_segments`, and some are now free.
+os::Task<bool> Reclaimer::release_claims(size_t fewest_segments) {
+  std::vector<std::shared_ptr<Segment>> segments;
+  std::set<SegmentId> ids;
+  for (const auto& [id, segment] : volume_.active_segments()) {
+    if (segment->live_bytes() > 0 || !segment->is_claimed()) continue;
+    segments.push_back(segment);
+    ids.insert(id);
+  }
+  if (segments.size() < fewest_segments) co_return false;
+  const auto is_empty = [&](const Row::Claim& claim) {
+    return ids.contains(SegmentId(claim.segment));
+  };
+  std::vector<SessionId> sessions;
+  for (const SessionId& session : catalogue_.in()) {
+    if (std::ranges::any_of(catalogue_.row_of(session)->claims, is_empty))
+      sessions.push_back(session);
+  }
+  const os::Outcome<> written = co_await os::attempt(pager_.write_back(std::move(sessions)));
+  if (!std::ranges::all_of(segments, &Segment::is_claimed)) co_return true;
+  if (written) co_return false;
+  if (written.error().cause() != Cause::kDiskFull) throw Error(written.error());
+  bool has_trimmed = false;
+  for (const std::shared_ptr<Segment>& segment : segments) {
+    const bool trimmed = co_await segment->trim();
+    has_trimmed = has_trimmed || trimmed;
+  }
+  if (!has_trimmed) throw Error(written.error());
+  co_return true;
+}
+
 std::vector<std::shared_ptr<Segment>> Reclaimer::empty_segments() const {
   std::vector<std::shared_ptr<Segment>> empty;
-  for (const auto& [id, segment] : volume_.segments()) {
-    if (segment->live_bytes() == 0 && !is_reserve(*segment)) empty.push_back(segment);
+  for (const auto& [id, segment] : volume_.active_segments()) {
+    if (segment->live_bytes() == 0 && !segment->is_claimed() && !is_reserve(*segment))
+      empty.push_back(segment);
   }
   return empty;
 }
 
-std::shared_ptr<Segment> Reclaimer::segment_to_compact() const {
+std::shared_ptr<Segment> Reclaimer::segment_to_compact() {
   const bool short_of_room = volume_.used_bytes() + wanted_bytes_ > budget_.calm();
-  const uint64_t segment_bytes = budget_.segment_bytes();
-  std::shared_ptr<Segment> best;
-  for (const auto& [id, segment] : volume_.segments()) {
-    if (stuck_.contains(id)) continue;
-    if (segment->suspect() || slows_a_restart(*segment)) return segment;
-    if (!short_of_room || !gains_from_compaction(*segment, segment_bytes)) continue;
-    if (!best || live_fraction(*segment) < live_fraction(*best)) best = segment;
+  const auto may_go = [this](const Segment& segment) {
+    return !stuck_.contains(segment.id()) && (segment.live_bytes() > 0 || !segment.is_claimed());
+  };
+  Segment* best = nullptr;
+  const auto consider = [&](Segment* segment) {
+    if (segment != nullptr && may_go(*segment) &&
+        gains_from_compaction(*segment, budget_.segment_bytes()) &&
+        (best == nullptr || live_fraction(*segment) < live_fraction(*best)))
+      best = segment;
+  };
+  for (const auto& [id, segment] : volume_.active_segments()) {
+    if (may_go(*segment) && (segment->suspect() || slows_a_restart(*segment))) return segment;
+    if (short_of_room) consider(segment.get());
   }
-  return best;
+  if (!short_of_room) return nullptr;
+  if (best == nullptr || loop_.now() >= next_search_) find_sparse_shelved();
+  for (const SegmentId id : sparse_shelved_) consider(volume_.find(id));
+  return best == nullptr ? nullptr : best->shared_from_this();
 }
 
-// It leaves the segment empty, to be removed in the next round, or gives false for lack of room.
-// It works from the end, so that a file which is larger than the room can shrink as it goes.
+void Reclaimer::find_sparse_shelved() {
+  std::vector<std::pair<double, SegmentId>> found;
+  for (const auto& [id, segment] : volume_.segments()) {
+    if (segment->is_shelved() && gains_from_compaction(*segment, budget_.segment_bytes()))
+      found.emplace_back(live_fraction(*segment), id);
+  }
+  const auto end = found.begin() + static_cast<ptrdiff_t>(std::min(found.size(), kSparseShelved));
+  std::ranges::partial_sort(found, end);
+  sparse_shelved_.clear();
+  for (auto next = found.begin(); next != end; ++next) sparse_shelved_.push_back(next->second);
+  next_search_ = loop_.now() + kPauseForShelvedSegment * volume_.segments().size();
+}
+
+// It leaves the segment empty, to be released and removed in a later round, or gives false for lack
+// of room. A session's objects move only while it is in memory, so rule 10 stays one count.
 os::Task<bool> Reclaimer::compact(std::shared_ptr<Segment> segment) {
   segment->close();
+  std::vector<SessionId> claimants;
+  for (auto row = catalogue_.rows().begin();
+       segment->is_claimed() && row != catalogue_.rows().end(); ++row) {
+    if (Catalogue::claims(*row->second, segment->id())) claimants.push_back(row->first);
+  }
+  const uint64_t live_bytes = segment->live_bytes();
+  // A file can be cut back only while all of them are in memory.
+  const bool has_room = volume_.room_for_compaction() > 2 * Segment::worst_cost(live_bytes);
+  const size_t at_once = has_room || segment->lane() == Lane::kTables ? kClaimantsAtOnce : SIZE_MAX;
+  do {
+    const auto count = static_cast<ptrdiff_t>(std::min(claimants.size(), at_once));
+    const std::vector<SessionId> some(claimants.end() - count, claimants.end());
+    claimants.resize(claimants.size() - count);
+    const Pager::Uses uses = co_await pager_.borrow(some);
+    if (segment->lane() == Lane::kTables) {
+      const os::Outcome<> written = co_await os::attempt(pager_.write_back(some, segment->id()));
+      if (!written && written.error().cause() != Cause::kDiskFull) throw Error(written.error());
+      if (!written) co_return false;
+    } else if (const bool moved = co_await move_residents(segment); !moved) {
+      co_return false;
+    }
+  } while (!claimants.empty());
+  // A table that is being written may be all that is left.
+  if (segment->is_claimed() && segment->live_bytes() >= live_bytes)
+    co_await os::sleep(loop_, kRest / 25);
+  co_return true;
+}
+
+// It works from the end, so that a file which is larger than the room can shrink as it goes.
+os::Task<bool> Reclaimer::move_residents(std::shared_ptr<Segment> segment) {
   std::vector<std::vector<Place>> batches = in_batches(segment->live_places());
   for (std::vector<Place>& batch : batches | std::views::reverse) {
     // Entries keep their order, which is that of their readers, unless only some may fit.

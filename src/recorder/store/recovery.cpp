@@ -19,6 +19,11 @@ struct FoundRecord {
   Bytes payload;
 };
 
+struct FoundRow {
+  std::unique_ptr<Row> row;
+  std::string team;
+};
+
 struct Duplicate {
   ObjectId id;
   Place place;
@@ -33,9 +38,71 @@ void take_each(Records& records, EntryKind kind, const std::function<void(FoundR
   }
 }
 
+// A row that has no holds is not erased when its session goes. It is known by what it names.
+bool is_of_evicted_history(const Volume& volume, const Row& row) {
+  const auto is_gone = [&](const Row::Claim& claim) { return !volume.find(claim.segment); };
+  return row.holds.empty() && (volume.find(row.head.table.segment) == nullptr ||
+                               (!row.claims.empty() && std::ranges::all_of(row.claims, is_gone)));
+}
+
+// Gives the sessions that may not stay paged out.
+std::set<SessionId> adopt_catalogue(Store& store, Records& records, std::vector<FoundRow> rows) {
+  Catalogue& catalogue = store.catalogue;
+  take_each(records, EntryKind::kPool,
+            [&](FoundRecord& record) { store.pools.adopt(record.place, record.payload); });
+  // Newest first. Rows of one time claim the same segments, so this order is also the quickest.
+  std::ranges::sort(rows, std::greater<>(),
+                    [](const FoundRow& found) { return found.row->head.generation; });
+  std::set<SessionId> wanted;
+  boost::unordered_flat_set<SessionId, std::hash<SessionId>> seen;
+  for (auto& [found, team] : rows) {
+    Row& row = *found;
+    catalogue.note_generation(row.head.generation);
+    if (store.holds.is_erased(row.place())) continue;
+    if (!seen.insert(row.session()).second) {
+      if (!row.holds.empty()) store.holds.erase_record(row.place());
+      continue;
+    }
+    if (is_of_evicted_history(store.volume, row)) continue;
+    if (!row.holds.empty()) catalogue.set_team(row, store.teams.named(team, row.session()));
+    const bool has_all = catalogue.claim(row);
+    catalogue.put(std::move(found));
+    catalogue.set_out(row, true);
+    store.holds.adopt_bin(row);
+    // Compaction has moved what was cut off, and only this session's pins keep that.
+    if (row.head.needs_memory || catalogue.is_cut_short(row)) wanted.insert(row.session());
+    if (!has_all || std::ranges::any_of(row.holds, &Row::Hold::has_ended))
+      catalogue.note_due(row.session());
+  }
+  store.pools.forget_unnamed();
+  return wanted;
+}
+
+// Drops the records that a row has replaced, and adds the paged sessions that have later ones.
+void sift(Store& store, Records& records, std::set<SessionId>& wanted) {
+  std::erase_if(records[EntryKind::kSession], [&](const FoundRecord& record) {
+    if (store.catalogue.rows().empty()) return false;
+    const SessionEntry entry = SessionEntry::decode(record.payload);
+    const Row* row = store.catalogue.row_of(SessionId(entry.info.id()));
+    if (row == nullptr) return false;
+    if (entry.generation >= row->head.generation) wanted.insert(row->session());
+    return entry.generation < row->head.generation;
+  });
+  std::erase_if(records[EntryKind::kHold], [&](const FoundRecord& record) {
+    if (store.holds.is_erased(record.place)) return true;
+    if (store.catalogue.rows().empty()) return false;
+    const auto hold = format::parse<format::Hold>(record.payload, "a hold");
+    if (store.tombstones.ends(MarkId(hold.mark().id()), HoldId(hold.id()))) return true;
+    if (const Row* row = store.catalogue.row_of(SessionId(hold.session().id())))
+      wanted.insert(row->session());
+    return false;
+  });
+}
+
 void adopt_history(History& history, Records& records) {
-  take_each(records, EntryKind::kSession,
-            [&](FoundRecord& record) { history.adopt_session(record.place, record.payload); });
+  take_each(records, EntryKind::kSession, [&](FoundRecord& record) {
+    history.adopt_session(record.place, SessionEntry::decode(record.payload));
+  });
   take_each(records, EntryKind::kPiece,
             [&](FoundRecord& record) { history.adopt_piece(record.place, record.payload); });
 }
@@ -97,8 +164,6 @@ os::Task<SharedLists> load_lists(Store& store, std::vector<ObjectId> ids,
 // One that has lost a list cannot tell what it lacks, and so is gone like one whose record is.
 void adopt_holds(Store& store, Records& records) {
   Holds& holds = store.holds;
-  take_each(records, EntryKind::kErasure,
-            [&](FoundRecord& record) { holds.adopt_erasure(record.place, record.payload); });
   std::map<HoldId, Holds::FoundReceipt> receipts;
   take_each(records, EntryKind::kReceipt, [&](FoundRecord& record) {
     const Holds::FoundReceipt found{record.place, Receipt::decode(record.payload)};
@@ -123,14 +188,18 @@ void adopt_holds(Store& store, Records& records) {
 // The records of an ended hold, and a released mark's facts, lie on disk until they are compacted.
 os::Task<> apply_archive(Tombstones& tombstones, Holds& holds) {
   std::vector<MarkId> marks = tombstones.marks_with_facts();
-  for (const HoldId& id : holds.ids()) marks.push_back(holds.find(id)->mark);
+  for (const MarkId& mark : holds.marks()) {
+    marks.push_back(mark);
+    if (tombstones.ends_any_of(mark))
+      holds.end_of_mark(mark, [&](const HoldId& id) { return tombstones.ends(mark, id); });
+  }
   const TombstoneArchive::Found found = co_await tombstones.archive.find(std::move(marks));
   for (const format::Tombstone& tombstone : found.tombstones()) {
     const MarkId mark(tombstone.mark());
     if (tombstone.hold().empty()) tombstones.forget_facts(mark);
-    for (const HoldId& id : holds.of_mark(mark)) {
-      if (tombstone.hold().empty() || tombstone.hold() == id.view()) holds.end(*holds.find(id));
-    }
+    holds.end_of_mark(mark, [&](const HoldId& id) {
+      return tombstone.hold().empty() || tombstone.hold() == id.view();
+    });
   }
 }
 
@@ -149,9 +218,14 @@ os::Task<> prefer_sound_copies(Store& store, std::vector<Duplicate> duplicates) 
 
 os::Task<> recover(Store& store) {
   Records records;
+  std::vector<FoundRow> rows;
   std::vector<Duplicate> duplicates;
   const Segment::Visitor visit = [&](const Segment::Found& found) {
-    if (found.kind != EntryKind::kObject) {
+    if (found.kind == EntryKind::kRow) {
+      FoundRow& added = rows.emplace_back(std::make_unique<Row>());
+      added.team = added.row->decode(found.payload);
+      added.row->settle(found.place);
+    } else if (found.kind != EntryKind::kObject) {
       records[found.kind].push_back({found.place, Bytes(found.payload)});
     } else if (!store.objects.adopt(ObjectId(found.payload), found.place, found.verified)) {
       duplicates.push_back({ObjectId(found.payload), found.place});
@@ -163,8 +237,18 @@ os::Task<> recover(Store& store) {
   take_each(records, EntryKind::kTeams,
             [&](FoundRecord& record) { store.teams.adopt(record.place, record.payload); });
   store.teams.finish_adopting();
-  adopt_history(store.history, records);
   adopt_tombstones(store.tombstones, records);
+  take_each(records, EntryKind::kErasure,
+            [&](FoundRecord& record) { store.holds.adopt_erasure(record.place, record.payload); });
+  // Until all records have their pins, no object may go for lack of one.
+  store.objects.keep_unpinned();
+  std::set<SessionId> wanted = adopt_catalogue(store, records, std::move(rows));
+  sift(store, records, wanted);
+  for (const SessionId& session : wanted) {
+    store.catalogue.note_due(session);
+    co_await store.pager.page_in(session);
+  }
+  adopt_history(store.history, records);
   std::vector<ObjectId> named = lists_named_in(records[EntryKind::kHold], store.tombstones);
   SharedLists lists = co_await load_lists(store, std::move(named), duplicates);
   adopt_holds(store, records);

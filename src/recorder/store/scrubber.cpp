@@ -10,15 +10,17 @@ using namespace std::chrono_literals;
 constexpr os::Duration kCalmTimePerByte = 250ns;   // 4 MB/s.
 constexpr os::Duration kHurriedTimePerByte = 5ns;  // 200 MB/s.
 // A large disk is read faster, so that rot lasts no longer there. On 500 GB that is 23 MB/s, which
-// leaves most of a hard disk's time to marks.
+// leaves most of a hard disk's time to marks. So does the most, at which 4 TB take 22 hours.
+constexpr os::Duration kBriskTimePerByte = 20ns;  // 50 MB/s.
 constexpr os::Duration kLongestPass = 6h;
 constexpr int kSecondsBetweenPasses = 20;
 constexpr uint64_t kMarkBytesPerHistoryByte = 4;
 constexpr uint64_t kShortestStretchBytes = 32'000'000;  // Of history, between two reads of marks.
 constexpr uint64_t kMostStretches = 100;
+// After a restart, this much of what is held is read at once, and the rest in a hurry.
+constexpr uint64_t kUnpacedBytes = 500'000'000;
 
-// The first is what marks hold, and all records, which are small.
-enum class Part : uint8_t { kMarks, kHistory };
+using Part = Scrubber::Part;
 
 std::vector<Place> places_in(Segment& segment, Part part) {
   std::vector<Place> places = segment.live_places();
@@ -34,7 +36,7 @@ std::vector<Place> places_in(Segment& segment, Part part) {
 
 os::Duration calm_scrub_time_per_byte(uint64_t live_bytes) {
   const auto bytes = static_cast<int64_t>(std::max<uint64_t>(live_bytes, 1));
-  return std::clamp(kLongestPass / bytes, kHurriedTimePerByte, kCalmTimePerByte);
+  return std::clamp(kLongestPass / bytes, kBriskTimePerByte, kCalmTimePerByte);
 }
 
 Scrubber::Scrubber(os::Loop& loop, Store& store, Identity& identity)
@@ -63,7 +65,8 @@ os::Task<> Scrubber::run() {
 
 // In the order of the disk, which is many times faster than hold by hold.
 os::Task<> Scrubber::check_holds() {
-  const Volume::Segments segments = store_.volume.segments();
+  const Volume::Segments segments = store_.volume.active_segments();
+  uint64_t read_bytes = 0;
   for (const auto& [id, segment] : segments) {
     if (!segment->has_objects()) continue;
     std::vector<Place> places = segment->live_places();
@@ -71,7 +74,11 @@ os::Task<> Scrubber::check_holds() {
       const auto& object = static_cast<const StoredObject&>(*place.resident());
       return object.verified() || object.held_pins == 0;
     });
+    uint64_t bytes = 0;
+    for (const Place& place : places) bytes += place.bytes;
     co_await store_.volume.verify(std::move(places));
+    if ((read_bytes += bytes) > kUnpacedBytes && bytes > 0)
+      co_await os::sleep(loop_, kHurriedTimePerByte * static_cast<int64_t>(bytes));
   }
   co_await store_.review();
 }
@@ -82,7 +89,7 @@ os::Task<> Scrubber::make_pass() {
   const Volume::Segments segments = store_.volume.segments();
   for (const auto& [id, segment] : segments) {
     if (history_bytes_due_ == 0) co_await read_marks();
-    const uint64_t bytes = co_await read(places_in(*segment, Part::kHistory));
+    const uint64_t bytes = co_await read(segment, Part::kHistory);
     history_bytes_due_ -= std::min(history_bytes_due_, bytes);
   }
   for (;;) {
@@ -96,12 +103,33 @@ os::Task<> Scrubber::make_pass() {
 os::Task<> Scrubber::read_marks() {
   uint64_t bytes = 0;
   const Volume::Segments segments = store_.volume.segments();
-  for (const auto& [id, segment] : segments)
-    bytes += co_await read(places_in(*segment, Part::kMarks));
+  for (const auto& [id, segment] : segments) bytes += co_await read(segment, Part::kMarks);
   // To find what marks hold takes a walk over every object in memory.
   history_bytes_due_ = std::max({bytes / kMarkBytesPerHistoryByte, kShortestStretchBytes,
                                  store_.volume.live_bytes() / kMostStretches});
   if (hurried_passes_ > 0) history_bytes_due_ = UINT64_MAX;  // Or the hurry would last for hours.
+}
+
+// What is paged out is not known entry by entry, so all of its segment is read. If that has any
+// damage, compaction pages its sessions in, and finds what they have lost.
+os::Task<uint64_t> Scrubber::read(std::shared_ptr<Segment> segment, Part part) {
+  if (!segment->has_paged_bytes()) co_return co_await read(places_in(*segment, part));
+  if (segment->has_paged_holds() && part == Part::kHistory) co_return 0;
+  if (!segment->has_paged_holds() && part == Part::kMarks)
+    co_return co_await read(places_in(*segment, part));
+  uint32_t offset = 0;
+  while (offset < segment->size() && segment->has_paged_bytes() && !segment->suspect()) {
+    const uint32_t first = offset;
+    co_await store_.volume.health().insist([&] { return check(*segment, offset); });
+    co_await rest_after(offset - first);
+  }
+  co_return offset;
+}
+
+os::Task<> Scrubber::check(Segment& segment, uint32_t& offset) {
+  const std::optional<uint32_t> next = co_await store_.volume.check_entries(segment, offset);
+  offset = next.value_or(offset);
+  if (!next && segment.has_paged_bytes()) segment.distrust();
 }
 
 os::Task<uint64_t> Scrubber::read(std::vector<Place> places) {

@@ -13,9 +13,12 @@ os::Duration calm_scrub_time_per_byte(uint64_t live_bytes);
 // after any damage, which seldom comes alone.
 class Scrubber {
  public:
+  // The first is what marks hold, and all records, which are small.
+  enum class Part : uint8_t { kMarks, kHistory };
+
   Scrubber(os::Loop& loop, Store& store, Identity& identity);
 
-  // Ends when all that is held has been read since boot, or at the deadline.
+  // Ends when all that is held in memory has been read since boot, or at the deadline.
   os::Task<> first_check(os::Time deadline);
   uint64_t scrubbed_bytes() const { return scrubbed_bytes_; }
 
@@ -24,6 +27,9 @@ class Scrubber {
   os::Task<> check_holds();
   os::Task<> make_pass();
   os::Task<> read_marks();
+  os::Task<uint64_t> read(std::shared_ptr<Segment> segment, Part part);
+  // Moves `offset` past what it has found sound.
+  os::Task<> check(Segment& segment, uint32_t& offset);
   os::Task<uint64_t> read(std::vector<Place> places);
   os::Task<> verify(std::vector<Place> batch);
   os::Task<> rest_after(uint64_t bytes);

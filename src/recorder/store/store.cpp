@@ -63,6 +63,7 @@ struct Store::Attempt {
   uint64_t most_held_bytes;
   int purges_left = 0;
   int thinnings_left = 0;
+  int page_ins_left = kMostWaits / 2;
   bool has_purged = false;
   bool awaits_purge = false;
   bool bin_is_in_the_way = false;
@@ -76,12 +77,16 @@ Store::Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, doub
     : volume(host, folder, budget_bytes),
       objects(volume),
       lists(objects),
-      history(host.loop, volume, objects, changes),
-      tombstones(host, folder, volume, changes),
       teams(host.loop, volume, objects),
-      holds(host.loop, volume, objects, teams, changes),
+      pools(host.random, volume, objects),
+      catalogue(host.loop, volume, objects, teams, pools),
+      history(host.loop, volume, objects, catalogue, changes),
+      tombstones(host, folder, volume, changes),
+      holds(host.loop, volume, objects, teams, catalogue, changes),
       neighbours(host.loop, volume),
-      reclaimer(host.loop, volume, history, holds, changes, [this] { return share_bytes(); }),
+      pager(host.loop, *this),
+      reclaimer(host.loop, volume, history, holds, catalogue, pager, changes,
+                [this] { return share_bytes(); }),
       loop_(host.loop),
       tombstone_recency_(tombstone_recency),
       mark_share_(mark_share),
@@ -89,11 +94,12 @@ Store::Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, doub
       archive_due_(host.loop),
       tasks_(host.loop) {}
 
-os::Task<> Store::open() {
+os::Task<> Store::open(PagingOptions paging) {
   co_await recover(*this);
   history.expire();
   holds.expire();
   most_admitted_bytes_ = holds.held_bytes();
+  pager.start(paging);
   reclaimer.start();
   settled_at_ = loop_.now() + kSettlingTime;
   if (holds.size() == 0) new_until_ = loop_.now() + kSettlingTimeIfEmpty;
@@ -102,6 +108,7 @@ os::Task<> Store::open() {
 }
 
 os::Task<Store::Stored> Store::store(protocol::Store request) {
+  const Pager::Use use = co_await pager.use(SessionId(request.session().id()));
   Stored stored;
   if (request.repair() && would_be_evicted_first(request)) co_return stored;
   if (!request.repair()) stored.passed_over = pass_over_bases_without_room(request);
@@ -112,7 +119,7 @@ os::Task<Store::Stored> Store::store(protocol::Store request) {
   if (thin_bin && excess_bin_bytes() > 0 &&
       holds.all_held_bytes() + keeper_bytes + bytes > volume.capacity().for_later_bases())
     co_await thin_bin(excess_bin_bytes() + bytes, true);
-  if (request.backlog()) reclaimer.admit_backlog(bytes);
+  if (request.backlog()) co_await reclaimer.admit_backlog(bytes);
   const os::Outcome<> room =
       co_await os::attempt(reclaimer.make_room(bytes, Reclaimer::Writer::kStream));
   if (!room) {
@@ -140,6 +147,7 @@ os::Task<> Store::supply(std::span<const format::Object> made, bool is_awaited) 
 }
 
 os::Task<> Store::add_made_base(SessionId id, format::Packed first_base) {
+  const Pager::Use use = co_await pager.use(id);
   // What is here already must not be evicted to make room for the rest.
   const Pins pins(objects, first_base.piece);
   const uint64_t bytes = objects.cost(first_base.objects) + first_base.piece.ByteSizeLong();
@@ -247,6 +255,7 @@ std::vector<format::Object> Store::unwritten(const SharedLists& named) const {
 }
 
 os::Task<Keep::Reply> Store::keep(Keep request) {
+  const Pager::Use use = co_await pager.use(SessionId(request.hold().session().id()));
   note_room();
   if (request.repair() && !request.team().empty()) meet_team(request.team(), false);
   Attempt attempt;
@@ -299,8 +308,10 @@ os::Task<Keep::Reply> Store::keep(Keep request) {
 }
 
 void Store::meet_team(const std::string& name, bool is_recording) {
-  if (const std::optional<TeamNumber> added = teams.meet(name, is_recording))
+  if (const std::optional<TeamNumber> added = teams.meet(name, is_recording)) {
     holds.assign_to(*added);
+    catalogue.assign_to(*added);
+  }
 }
 
 void Store::set_quotas(const protocol::Quotas& quotas) {
@@ -376,7 +387,7 @@ Store::Progress Store::advance(Attempt& attempt) {
   }
   const std::vector<format::Object> new_lists = unwritten(copy.record.lists());
   const uint64_t bytes = objects.cost(attempt.objects) + objects.cost(new_lists) +
-                         (copy.record.placed() ? 0 : attempt.payload.size());
+                         (copy.record.placed() || copy.is_in_table ? 0 : attempt.payload.size());
   if (!reclaimer.has_room(bytes, Reclaimer::Writer::kHold)) {
     if (!attempt.disk_is_full) return seek_room(attempt, bytes);
     const uint64_t lacking_bytes = volume.used_bytes() + bytes - volume.capacity().for_holds();
@@ -393,10 +404,10 @@ Store::Progress Store::advance(Attempt& attempt) {
   if (!copy.pins.present()) return Keep::Reply::MISSING;
   if (copy.is_unshared()) holds.progressed().notify();  // It is listed before it is synced.
 
-  if (!copy.record.placed()) volume.write(copy.record, Lane::kHolds);
+  if (!copy.record.placed() && !copy.is_in_table) volume.write(copy.record, Lane::kHolds);
   if (!copy.sound()) {
     std::vector<Place> unsynced = copy.pins.unsynced();
-    unsynced.push_back(copy.record.place());
+    if (copy.record.placed()) unsynced.push_back(copy.record.place());
     return volume.sync(std::move(unsynced));
   }
   if (attempt.repair && copy.reserved() && copy.purpose != format::Hold::PACKED)
@@ -449,7 +460,12 @@ std::optional<Store::Progress> Store::admit(Copy& copy, Attempt& attempt) {
          holds.drop_an_unshared())
     continue;
   const bool fits = holds.held_bytes() <= attempt.most_held_bytes;
-  if (fits && !attempt.repair && is_over_quota(copy, attempt)) return refuse(copy);
+  if (!fits || (!attempt.repair && is_over_quota(copy, attempt))) {
+    if (std::optional<os::Task<>> freeing = free_paged_share(copy, attempt))
+      return std::move(*freeing);
+    if (!attempt.why_over_quota.empty() && !copy.follows_up()) teams.note_refusal(copy.pins.team());
+    if (fits) return refuse(copy);
+  }
   if (!attempt.repair && !copy.follows_up() && copy.sums.bytes <= attempt.most_held_bytes) {
     // Its maker waits a moment for a gateway to make room.
     if (!fits && copy.sums.bytes > largest_window_.get()) changes.hurry();
@@ -462,8 +478,31 @@ std::optional<Store::Progress> Store::admit(Copy& copy, Attempt& attempt) {
   const uint64_t most_bytes = std::max(room_bytes - std::min(room_bytes, for_presses),
                                        attempt.repair ? 0 : tolerated_bytes_);
   if (holds.all_held_bytes() <= most_bytes) return std::nullopt;
+  if (!catalogue.due_and_out(1).empty() && attempt.page_ins_left-- > 0) return pager.catch_up();
   const uint64_t lacking_bytes = holds.all_held_bytes() - most_bytes;
   return take_from_bin(copy, attempt, lacking_bytes, lacking_bytes);
+}
+
+// What is paged out counts until it has been paged in, though its mark has been released.
+std::optional<os::Task<>> Store::free_paged_share(const Copy& copy, Attempt& attempt) {
+  const bool is_behind = !catalogue.due_and_out(1).empty();
+  const bool has_splits = !copy.is_unshared() && catalogue.first_key(Order::kUnshared) &&
+                          holds.held_bytes() > share_bytes() / 100 * format::kShareForSplitsPercent;
+  if (!is_behind && !has_splits) return std::nullopt;
+  if (attempt.page_ins_left-- <= 0)
+    fail(Cause::kUnavailable, "the recorder is making room for marks; try again");
+  attempt.why_over_quota.clear();
+  return is_behind ? pager.catch_up() : drop_paged_splits();
+}
+
+os::Task<> Store::drop_paged_splits() {
+  const Pager::Uses uses = co_await pager.borrow_first(Order::kUnshared, largest_window_bytes(),
+                                                       &Row::Head::share_bytes);
+  for (const Pager::Use& use : uses) {
+    for (const Copy* copy : holds.all_of_session(use.session())) {
+      if (copy->is_unshared() && !copy->reserved()) holds.drop(*holds.find(copy->id));
+    }
+  }
 }
 
 // Rule 52. Split points give way, as they do for the share, and nothing else does.
@@ -482,7 +521,6 @@ bool Store::is_over_quota(const Copy& copy, Attempt& attempt) {
         !copy.is_unshared() &&
         holds.drop_an_unshared(teams.is_over_cap(claim) ? std::optional(claim.team) : std::nullopt);
   }
-  if (!copy.follows_up()) teams.note_refusal(copy.pins.team());
   return true;
 }
 
@@ -541,11 +579,11 @@ os::Task<> Store::publish_releases() {
 // A copy ends at the instant its tombstone is published, so no gateway takes a release for a loss.
 void Store::publish_tombstones() {
   for (const MarkId& mark : tombstones.publish()) {
-    for (const HoldId& id : holds.of_mark(mark)) {
-      if (!tombstones.ends(mark, id)) continue;
-      if (holds.find(id)->purpose == format::Hold::PACKED && on_note_ended) on_note_ended(mark);
-      holds.end(*holds.find(id));
-    }
+    holds.end_of_mark(mark, [&](const HoldId& id) {
+      if (!tombstones.ends(mark, id)) return false;
+      if (holds.glance(id)->purpose == format::Hold::PACKED && on_note_ended) on_note_ended(mark);
+      return true;
+    });
   }
 }
 
@@ -556,6 +594,7 @@ os::Task<> Store::mend(std::vector<format::Object> found) {
 
 os::Task<> Store::verify(std::vector<HoldId> ids) {
   for (const HoldId& id : ids) {
+    const Pager::Use use = co_await pager.use(id);
     Copy* copy = holds.find(id);
     if (copy == nullptr || copy->reserved()) continue;
     if (!copy->sound()) {
@@ -567,6 +606,27 @@ os::Task<> Store::verify(std::vector<HoldId> ids) {
     }
     if (copy != nullptr) holds.review(*copy);
   }
+}
+
+// What sessions share counts only among those that are in memory together.
+os::Task<uint64_t> Store::weigh(std::set<MarkId> marks) {
+  std::map<SessionId, std::set<MarkId>> paged;
+  for (const MarkId& mark : marks) {
+    if (const Row* row = catalogue.find(mark)) paged[row->session()].insert(mark);
+  }
+  uint64_t bytes = holds.weigh(marks);
+  for (const auto& [session, its_marks] : paged) {
+    const auto goes = [&](const Row::Hold& hold) { return its_marks.contains(hold.mark); };
+    const Row* row = catalogue.find(session);
+    if (row != nullptr && !catalogue.due().contains(session) &&
+        std::ranges::all_of(row->holds, goes)) {
+      bytes += row->head.share_bytes;
+      continue;
+    }
+    const Pager::Use use = co_await pager.use(session);
+    bytes += holds.weigh(its_marks);
+  }
+  co_return bytes;
 }
 
 os::Task<> Store::look_after() {
@@ -603,6 +663,7 @@ os::Task<> Store::archive_tombstones() {
 
 // Objects do not know who pins them, since losses are rare and memory is not.
 os::Task<> Store::review() {
+  pager.note_losses();
   history.remove_damaged();
   size_t reviewed = 0;
   for (const HoldId& id : holds.ids()) {

@@ -21,7 +21,7 @@ class Store {
   Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, double mark_share,
         os::Duration tombstone_recency);
   // Reads the folder. Call it once, first. If it throws, start again with a new Store.
-  os::Task<> open();
+  os::Task<> open(PagingOptions paging = {});
 
   // As in Store.Reply. A repair that is not worth taking lacks nothing.
   struct Stored {
@@ -54,6 +54,9 @@ class Store {
   // second.
   os::Task<> review();
 
+  // As Holds::weigh(), for any marks.
+  os::Task<uint64_t> weigh(std::set<MarkId> marks);
+
   uint64_t share_bytes() const;
   // Once all holds take more, each new mark pushes the oldest out of the bin. The bin has its own
   // part of the budget, and whatever marks leave of their share.
@@ -82,11 +85,14 @@ class Store {
   Volume volume;
   ObjectTable objects;
   PieceLists lists;
+  Teams teams;
+  Pools pools;
+  Catalogue catalogue;
   History history;
   Tombstones tombstones;
-  Teams teams;
   Holds holds;
   Neighbours neighbours;
+  Pager pager;
   Reclaimer reclaimer;
 
  private:
@@ -110,6 +116,8 @@ class Store {
   uint64_t most_held_bytes(const protocol::Keep& request, const Attempt& attempt) const;
   // Nothing, if the copy fits.
   std::optional<Progress> admit(Copy& copy, Attempt& attempt);
+  std::optional<os::Task<>> free_paged_share(const Copy& copy, Attempt& attempt);
+  os::Task<> drop_paged_splits();
   bool is_over_quota(const Copy& copy, Attempt& attempt);
   Progress take_from_bin(Copy& copy, Attempt& attempt, uint64_t lacking_bytes,
                          uint64_t most_purged_bytes);

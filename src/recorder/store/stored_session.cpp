@@ -11,6 +11,7 @@ constexpr uint32_t kUsualStepsPerSecond = 30;
 // The flags of a session's entry.
 constexpr uint8_t kEnded = 1;
 constexpr uint8_t kRecipeHasWorked = 2;
+constexpr uint8_t kHasGeneration = 4;
 
 ShelfKey key_of(const Piece& piece, ObjectNumber root) {
   const StepRange steps = format::to_range(piece.steps());
@@ -45,13 +46,17 @@ Bytes PieceEntry::encode() const {
 SessionEntry SessionEntry::decode(BytesView payload) {
   ByteReader in(payload);
   const auto flags = in.fixed<uint8_t>();
+  const uint64_t generation = (flags & kHasGeneration) != 0 ? in.fixed<uint64_t>() : 0;
   return {(flags & kEnded) != 0, format::parse<format::SessionInfo>(in.rest(), "a session"),
-          (flags & kRecipeHasWorked) != 0};
+          (flags & kRecipeHasWorked) != 0, generation};
 }
 
 Bytes SessionEntry::encode() const {
-  const int flags = (ended ? kEnded : 0) | (recipe_has_worked ? kRecipeHasWorked : 0);
-  return static_cast<char>(flags) + info.SerializeAsString();
+  const int flags = (ended ? kEnded : 0) | (recipe_has_worked ? kRecipeHasWorked : 0) |
+                    (generation > 0 ? kHasGeneration : 0);
+  Bytes payload(1, static_cast<char>(flags));
+  if (generation > 0) ByteWriter(payload).fixed(generation);
+  return payload + info.SerializeAsString();
 }
 
 StoredPiece::StoredPiece(const StoredSession& session, const PieceEntry& entry, Pins pins)
@@ -82,7 +87,8 @@ StoredSession::StoredSession(const SessionEntry& entry, const ObjectTable& objec
       steps_per_second_(entry.info.steps_per_second() > 0 ? entry.info.steps_per_second()
                                                           : kUsualStepsPerSecond),
       ended_(entry.ended),
-      recipe_has_worked_(entry.recipe_has_worked) {}
+      recipe_has_worked_(entry.recipe_has_worked),
+      generation_(entry.generation) {}
 
 StoredPiece* StoredSession::add(const PieceEntry& entry, Pins pins) {
   const Kind kind = entry.piece.kind();
@@ -101,6 +107,7 @@ StoredPiece* StoredSession::add(const PieceEntry& entry, Pins pins) {
   }
   longest_steps_[kind] = std::max(longest_steps_[kind], key.steps().count());
   bytes_ += stored->second.bytes();
+  pin_count_ += stored->second.pins.numbers().size();
   if (coverage_) coverage_->add(kind, key.steps());
   return &stored->second;
 }
@@ -119,6 +126,7 @@ void StoredSession::remove(const StoredPiece& piece) {
 void StoredSession::remove(Kind kind, const ShelfKey& key) {
   const auto piece = shelves_[kind].find(key);
   bytes_ -= piece->second.bytes();
+  pin_count_ -= piece->second.pins.numbers().size();
   shelves_[kind].erase(piece);
   if (kind != Piece::SCREENSHOT && kind != Piece::FRAMES) coverage_.reset();
 }
@@ -173,12 +181,31 @@ bool StoredSession::remove_damaged() {
 
 void StoredSession::end() {
   ended_ = true;
-  record.payload = SessionEntry{ended_, info(), recipe_has_worked_}.encode();
+  encode_record();
 }
 
 void StoredSession::note_that_recipe_works() {
   recipe_has_worked_ = true;
-  record.payload = SessionEntry{ended_, info(), recipe_has_worked_}.encode();
+  encode_record();
+}
+
+void StoredSession::set_generation(uint64_t generation) {
+  if (std::exchange(generation_, generation) != generation) encode_record();
+}
+
+void StoredSession::encode_record() {
+  record.payload = SessionEntry{ended_, info(), recipe_has_worked_, generation_}.encode();
+}
+
+void StoredSession::set_start(Step base, Step end, uint64_t bytes) {
+  start_base_ = base;
+  start_end_ = end;
+  start_bytes_ = bytes;
+}
+
+int64_t StoredSession::last_arrival_unix_ms() const {
+  const Shelf& log = shelves_[Piece::LOG];
+  return log.empty() ? 0 : log.rbegin()->second.arrived_unix_ms;
 }
 
 std::vector<Piece> StoredSession::touching(Kind kind, StepRange steps) const {
@@ -232,6 +259,7 @@ bool StoredSession::empty() const { return std::ranges::all_of(shelves_, &Shelf:
 
 StoredSession::Shelf::iterator StoredSession::erase(Shelf& shelf, Shelf::iterator piece) {
   bytes_ -= piece->second.bytes();
+  pin_count_ -= piece->second.pins.numbers().size();
   coverage_.reset();
   return shelf.erase(piece);
 }

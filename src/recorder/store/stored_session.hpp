@@ -38,6 +38,8 @@ struct SessionEntry {
   bool ended = false;
   format::SessionInfo info;
   bool recipe_has_worked = false;
+  // The catalogue's, when it was written. It and its pieces' records count unless a row is later.
+  uint64_t generation = 0;
 
   static SessionEntry decode(BytesView payload);
   Bytes encode() const;
@@ -104,12 +106,16 @@ class StoredSession {
   bool remove_damaged();
   void end();
   void note_that_recipe_works();
+  void set_generation(uint64_t generation);
+  // As they were when it was paged out.
+  void set_start(Step base, Step end, uint64_t bytes);
 
   const Shelf& shelf(Kind kind) const { return shelves_[kind]; }
   // The same, but for the start.
   std::ranges::subrange<Shelf::const_iterator> after_start(Kind kind) const;
   // The step after the start's log, or step 0 if it has no start.
   Step start_end() const { return start_end_; }
+  Step start_base() const { return start_base_; }
   uint64_t start_bytes() const { return start_bytes_; }
   const StoredPiece* find(const format::Piece& piece) const;
   // Those whose objects are all here, in order.
@@ -132,8 +138,13 @@ class StoredSession {
   bool recipe_has_worked() const { return recipe_has_worked_; }
   bool empty() const;
   uint64_t bytes() const { return bytes_; }
+  uint64_t generation() const { return generation_; }
+  // Shared objects count once for each piece.
+  uint64_t pin_count() const { return pin_count_; }
+  int64_t last_arrival_unix_ms() const;
 
   Record record;
+  bool has_later_table = false;      // Than its record, which a new piece must then write again.
   os::Time heard = os::Time::min();  // When its uplink last stored anything here.
   bool live = false;                 // Neither ended nor silent for long.
   Step press_base{UINT64_MAX};       // As in protocol::Store.
@@ -141,6 +152,7 @@ class StoredSession {
   std::optional<Step> baseless_from;
 
  private:
+  void encode_record();
   Shelf::iterator erase(Shelf& shelf, Shelf::iterator piece);
 
   SessionId id_;
@@ -152,7 +164,9 @@ class StoredSession {
   uint32_t steps_per_second_;
   bool ended_;
   bool recipe_has_worked_;
+  uint64_t generation_;
   uint64_t bytes_ = 0;
+  uint64_t pin_count_ = 0;
   Step start_base_;
   Step start_end_;
   uint64_t start_bytes_ = 0;

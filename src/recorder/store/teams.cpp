@@ -106,6 +106,11 @@ TeamNumber Teams::of(const SessionId& session) const {
   return TeamNumber();
 }
 
+TeamNumber Teams::named(std::string_view name, const SessionId& session) const {
+  const auto known = numbers_.find(name);
+  return known == numbers_.end() ? of(session) : known->second;
+}
+
 bool Teams::is_active(const Team& team) const {
   return !protocol::is_default(team.quota) ||
          (team.recorded_unix_ms != 0 && clock_.unix_ms() - team.recorded_unix_ms < kActiveMs);

@@ -41,6 +41,8 @@ class Teams {
   void set_quotas(const protocol::Quotas& quotas);
 
   TeamNumber of(const SessionId& session) const;
+  // The same, but quicker if `name` is its team's.
+  TeamNumber named(std::string_view name, const SessionId& session) const;
   bool has_written(TeamNumber team, const SessionId& session) const;
   // It stays where it is.
   const std::string& name_of(TeamNumber team) const { return at(team).name; }

@@ -169,6 +169,12 @@ bool Tombstones::ends(const MarkId& mark, const HoldId& hold) const {
          records_.contains(tombstone_key(mark.view(), hold.view()));
 }
 
+bool Tombstones::ends_any_of(const MarkId& mark) const {
+  const Key first = tombstone_key(mark.view(), {});
+  const auto found = records_.lower_bound(first);
+  return found != records_.end() && found->first.starts_with(first);
+}
+
 os::Task<TombstoneArchive::Found> Tombstones::find(std::vector<MarkId> marks) const {
   TombstoneArchive::Found recent;
   for (const MarkId& mark : marks) {

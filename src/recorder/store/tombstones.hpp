@@ -46,6 +46,7 @@ class Tombstones {
   std::vector<format::Fact> facts_of(const MarkId& mark) const;
   // Of recent tombstones only, and true as soon as one is added.
   bool ends(const MarkId& mark, const HoldId& hold) const;
+  bool ends_any_of(const MarkId& mark) const;
   // These two give all that are synced, recent or not.
   os::Task<TombstoneArchive::Found> find(std::vector<MarkId> marks) const;
   os::Task<TombstoneArchive::Found> list(MarkId first, MarkId last, size_t limit) const;

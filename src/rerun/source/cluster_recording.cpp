@@ -447,7 +447,8 @@ std::vector<ObjectId> ClusterRecording::fetch(std::vector<protocol::Wanted> want
   if (!fetcher_) {
     const std::chrono::milliseconds age(
         mark() ? cluster_.real.loop().unix_ms() - mark()->made_unix_ms() : 0);
-    fetcher_.emplace(cluster_.real.host(), holders_, protocol::deference_of_mark(age));
+    fetcher_.emplace(cluster_.real.host(), holders_, protocol::deference_of_mark(age),
+                     session().id());
   }
   return cluster_.real.run(fetcher_->fetch(std::move(wanted), keep_and_take, patience));
 }

@@ -109,6 +109,13 @@ def test_every_gate_holds_through_every_kind_of_event(driver, losses):
     assert sum(report["ack_ms" + c]["count"] for c in classes) == report["presses"] - apart
 
 
+def test_every_gate_holds_while_recorders_page_out_every_room_that_has_ended(driver):
+    workload = (SOURCE / "bench/workloads/small.toml").read_text()
+    report = driver.run(workload.replace("[cluster]", "[cluster]\nidle_memory_mb = 0"), "--audit-all")
+    assert report["audit"]["reruns"] == report["audit"]["held"] >= 10
+    assert report["evicted_bytes"] > 0 and report["paged_out_sessions"] > 0
+
+
 def test_rooms_that_leave_a_crashed_recorder_have_not_left_a_healthy_one(driver):
     crash = event(at_s=6, kind="crash", target="new_mark_holder", for_s=20)
     report = driver.run(tiny(duration_s=20, cluster="machines = 6\nrecorders = 6", more=crash))

@@ -23,7 +23,8 @@ os::Task<> Command::fetch(protocol::LocateMark::Reply located) {
   std::vector<os::Address> holders;
   for (const protocol::RecorderInfo& holder : located.holders())
     holders.push_back(holder.address());
-  protocol::Fetcher fetcher(host, std::move(holders));
+  protocol::Fetcher fetcher(host, std::move(holders), {},
+                            located.holds().empty() ? "" : located.holds(0).session().id());
   const protocol::Fetcher::Take drop = [](const format::Object&) {};
   const std::vector<ObjectId> missing = co_await fetcher.fetch(std::move(wanted), drop);
   if (!missing.empty()) fail(Cause::kUnavailable, "{} of its objects are missing", missing.size());
