@@ -1,4 +1,5 @@
 #include "base/computer.hpp"
+#include "base/container.hpp"
 #include "base/log.hpp"
 #include "base/log_output.hpp"
 #include "base/orphans.hpp"
@@ -80,6 +81,7 @@ struct RunRecorder {
          .start_share = settings.start_share,
          .first_team = std::string(protocol::role_name(protocol::Role::kRoom)),
          .paging = {.idle_bytes = settings.idle_memory_bytes},
+         .cores = static_cast<unsigned>(usable_cores()),
          .copies = settings.copies,
          .cold = cold_options(settings, context.real(), client)},
         gatekeeper);

@@ -258,7 +258,7 @@ class Recorder::Service {
     co_await identity_.save();
     const os::Address saved_home = identity_.home();
     store_.emplace(data_host_, options_.data, options_.budget_bytes, options_.mark_share,
-                   options_.tombstone_recency);
+                   options_.tombstone_recency, options_.cores);
     store_->reclaimer.set_start_share(options_.start_share);
     co_await store_->open(options_.paging);
     store_->teams.expect(options_.first_team);

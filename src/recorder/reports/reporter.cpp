@@ -166,7 +166,7 @@ os::Task<Inventory> Reporter::next_inventory() {
   if (std::exchange(revocations_sent_, revoked.size()) < revoked.size())
     inventory.mutable_revoked_tokens()->Add(revoked.begin(), revoked.end());
   if (std::exchange(backlog_.sessions_due, false)) co_await add_sessions(inventory);
-  if (!inventory.first()) co_await add_paged(inventory);
+  if (!is_opening(inventory)) co_await add_paged(inventory);
   has_paged_to_list() ? inventory.set_more(true) : next_row_.reset();
   // A hold that was released is never listed as dropped ahead of its tombstone.
   add_tombstones(inventory);

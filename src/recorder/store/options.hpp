@@ -50,6 +50,7 @@ struct RecorderOptions {
   // A room's token that the cluster has, even if no room has used it here. May be empty.
   std::string first_team;
   PagingOptions paging;
+  unsigned cores = 1;  // With more, large requests are hashed on other threads.
   unsigned copies = 3;
   os::Duration tombstone_recency = protocol::kTombstoneRecency;  // As the gateways'. For tests.
   // Up to this many recorders, a look-up asks them all, and no registrars are needed.

@@ -73,7 +73,7 @@ struct Store::Attempt {
 };
 
 Store::Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, double mark_share,
-             os::Duration tombstone_recency)
+             os::Duration tombstone_recency, unsigned cores)
     : volume(host, folder, budget_bytes),
       objects(volume),
       lists(objects),
@@ -91,6 +91,7 @@ Store::Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, doub
       tombstone_recency_(tombstone_recency),
       mark_share_(mark_share),
       largest_window_(host.loop, kWindowSizeMemory),
+      hashers_(host.loop, cores),
       archive_due_(host.loop),
       tasks_(host.loop) {}
 
@@ -111,8 +112,8 @@ os::Task<Store::Stored> Store::store(protocol::Store request) {
   const Pager::Use use = co_await pager.use(SessionId(request.session().id()));
   Stored stored;
   if (request.repair() && would_be_evicted_first(request)) co_return stored;
+  const std::vector<format::Object> offered = co_await hashers_.take(*request.mutable_objects());
   if (!request.repair()) stored.passed_over = pass_over_bases_without_room(request);
-  const std::vector<format::Object> offered = take_objects(*request.mutable_objects());
   const uint64_t bytes =
       objects.cost(offered) + (request.pieces().empty() ? 0 : request.ByteSizeLong());
   // Gateways have found no other place for it, and send no repairs to a recorder that refuses.
@@ -265,7 +266,7 @@ os::Task<Keep::Reply> Store::keep(Keep request) {
     reply.set_lacks_lists(true);
     co_return reply;
   }
-  attempt.objects = take_objects(*request.mutable_objects());
+  attempt.objects = co_await hashers_.take(*request.mutable_objects());
   attempt.most_held_bytes = most_held_bytes(request, attempt);
   attempt.repair = request.repair();
   attempt.may_prove_spare = request.repair() && request.may_prove_spare();

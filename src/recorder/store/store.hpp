@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/recorder.pb.h"
+#include "recorder/store/hashers.hpp"
 #include "recorder/store/history.hpp"
 #include "recorder/store/holds.hpp"
 #include "recorder/store/neighbours.hpp"
@@ -19,7 +20,7 @@ namespace tickrec::recorder {
 class Store {
  public:
   Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, double mark_share,
-        os::Duration tombstone_recency);
+        os::Duration tombstone_recency, unsigned cores = 1);
   // Reads the folder. Call it once, first. If it throws, start again with a new Store.
   os::Task<> open(PagingOptions paging = {});
 
@@ -132,6 +133,7 @@ class Store {
   os::Duration tombstone_recency_;
   double mark_share_;
   RecentPeak largest_window_;
+  Hashers hashers_;
   uint64_t most_admitted_bytes_ = 0;  // The most that has been held, at boot or within the share.
   uint64_t last_room_bytes_ = UINT64_MAX;
   uint64_t tolerated_bytes_ = 0;           // What all holds took when their room fell below that.

@@ -111,7 +111,8 @@ def test_every_gate_holds_through_every_kind_of_event(driver, losses):
 
 def test_every_gate_holds_while_recorders_page_out_every_room_that_has_ended(driver):
     workload = (SOURCE / "bench/workloads/small.toml").read_text()
-    report = driver.run(workload.replace("[cluster]", "[cluster]\nidle_memory_mb = 0"), "--audit-all")
+    workload = workload.replace("[cluster]", "[cluster]\nidle_memory_mb = 0")
+    report = driver.run(workload, "--audit-all")
     assert report["audit"]["reruns"] == report["audit"]["held"] >= 10
     assert report["evicted_bytes"] > 0 and report["paged_out_sessions"] > 0
 

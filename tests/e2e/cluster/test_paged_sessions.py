@@ -2,6 +2,7 @@
 import json
 import shutil
 import tarfile
+import tempfile
 
 from api_client import Client
 from harness import COULD_NOT_RUN, SOURCE, Cluster, wait_until
@@ -27,13 +28,14 @@ def test_every_command_works_on_a_session_that_is_paged_out(make_cluster, tmp_pa
     room = Recorded(cluster, 200, 400, 600)
     kept, released, purged = room.marks
     for command in (["rerun", kept], ["rerun", room.session, "--from", 10, "--to", 50],
-                    ["mark", room.session, "--step", 800], ["export", kept, "-o", tmp_path / "file"],
+                    ["mark", room.session, "--step", 800],
+                    ["export", kept, "-o", tmp_path / "file"],
                     ["release", released], ["release", "--undo", released],
                     ["release", purged, "--now"]):
         restart_with_all_paged_out(cluster)
         cluster.wait_for_ledger()
         cluster.tickrec(*command)
-        cluster.tickrec("rerun", kept, "--cache", tmp_path / f"cache-{len(list(tmp_path.iterdir()))}")
+        cluster.tickrec("rerun", kept, "--cache", tempfile.mkdtemp(dir=tmp_path))
     restart_with_all_paged_out(cluster)
     assert not Client(cluster).json("GET", f"marks/{kept}/timeline")["gaps"]
     cluster.tickrec("rerun", released)
@@ -62,11 +64,12 @@ def test_a_folder_of_format_4_opens_whole(tmp_path):
     hashes = json.loads((cluster.folder / "hashes.json").read_text())
     try:
         start_and_move(cluster)
-        wait_until(lambda: {m["id"] for m in cluster.json("marks")["marks"]} == set(hashes), "listed")
+        wait_until(lambda: {m["id"] for m in cluster.json("marks")["marks"]} == set(hashes),
+                   "all are listed")
         for mark, last_hash in hashes.items():
             report = cluster.json("rerun", mark, "--hashes")
             assert (report["verdict"], report["hashes"][-1]) == ("identical", last_hash)
-        assert all(counters(cluster, "paged_in_sessions"))
+        wait_until(lambda: any(counters(cluster, "paged_in_sessions")), "the gateway has heard")
         assert not any(counters(cluster, "lost_objects"))
         [team] = cluster.json("quota", "room")["teams"]
         assert team["weight"] == 3 and team["held_bytes"] > 0

@@ -69,7 +69,8 @@ def test_a_cap_holds_with_no_gateway_and_through_a_restart_until_it_is_lifted(ma
 
     cluster.gateways[0].start()
     cluster.wait_for_ledger()
-    wait_until(lambda: cluster.tickrec("quota", "ci", "--reset", code=None).returncode == 0, "reset")
+    wait_until(lambda: cluster.tickrec("quota", "ci", "--reset", code=None).returncode == 0,
+               "it is reset")
     wait_until(lambda: "mark" in press(cluster, ci), "the recorders have heard")
     assert teams(cluster)["ci"]["cap_percent"] is None
 
