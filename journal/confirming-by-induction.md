@@ -100,7 +100,13 @@ The ranges for 0.3.0 are a model reviewer's, from another day. A patch that diff
 So the must is missed. That run did not keep each piece's times, so the cause is not known. Three things are likely: the past begins only after the window, and finds and probes its workers again;
 each play fetches up to 4 MB of log and its own checkpoint from the same three holders; and the slowest of 34 plays decides.
 
-Set 1 of `bench/verdicts`, with 40 unrelated pairs, gave 0.3.0's verdict, method and first difference in all 279 cases. Its sessions have few checkpoints, and its run with `--press-every` was not finished.
+On a quiet machine with 28 workers, the reference room's pass took 4.9 s. Its pieces show no such wait: the window ended after 0.6 s, and each interval had its world 0.3 s later.
+So on one machine the time is the steps', and the miss on 100 machines is still not explained. docs/performance.md has the quiet figures.
+
+The past could begin beside the window. That would gain up to G for a pass, but a patch that differs would waste the whole session's processor time on workers.
+A later attempt with a new field needs its past in any case, so there it is the next step: on one core its window takes 4.5 s of 7.6. It needs a recording that two threads can read.
+
+Set 1 of `bench/verdicts`, with 40 unrelated pairs, gave 0.3.0's verdict, method and first difference in all 279 cases, with and without `--press-every 100`.
 The generated games now have a checkpoint every 30 steps. Of 132 patches to them, 126 were judged rightly, and six to Lua were `inconclusive`, as many as with 0.3.0. None of 30 generated proofs was wrong.
 
 Each condition was switched off in turn, and `tests/e2e/patch/test_induction.py` or the test of a server's decoder then failed.

@@ -25,7 +25,9 @@ The first version took 48.7 s on 28 one-core workers, where 12 local cores took 
 A one-core worker has two slots, and 56 shares that were dealt together each probed eight workers and often chose the same.
 The Crew now counts its own jobs at each worker, gives a proof one for each core, and names the worker itself. That also saves eight probes for each share.
 
-docs/performance.md has the figures since.
+**That was not the cause, or not the only one.** The next run took 52 s, against 58 on 12 cores. In both, the plays took 1.4 to 1.5 times the processor time that they take on 12 cores, since all the workers shared one machine.
+A whole session then takes about 35 s, and the 20 long plays leave only nine cores for the short ones. Neither run kept its shares' times, which the report's `pieces` has. Read those first, on separate machines.
+In one run with eight workers on a busy machine, each had one share at a time, and nearly always the next within 20 ms.
 
 ## Not done
 
