@@ -55,3 +55,17 @@ Most of the slowest now had three quick holders. Their own machines were full fo
 The third is what became of the idea that a full fleet should stop sending shortcuts. Counted, a shortcut is cheaper than the steps that it saves: 0.1 s against 1 in the reference room, and 1.1 against 1.8 in a heavy one.
 So only points stop. A signal from the workers' queues would come after a spike's points have been announced, and would leave a small cluster's marks without points whenever a proof runs.
 None of the four was timed on real machines before it was kept.
+
+## On 100 machines afterwards
+
+One run of `fleet.toml` at 7bb882db, with others' changes too. Its hosts were calmer than the 300's, so the gain is not known by itself.
+
+| Acknowledgement, p99, ms | The must | 300 machines, before | 100, after |
+|---|--:|--:|--:|
+| Ordinary | 300 | **663** | 211 |
+| At a fault: median; worst | 1,000 | 409; **1,520** | 78; **1,380**, of six |
+| In the burst | 1,000 | 978 | 466 |
+| In the first 10 s | 2,000 | **3,080** | 1,020 |
+
+The one slow press at a fault showed a fault of our own making. Its replacement was judged late after 150 ms too, and so was the next, until the room was sending to four at once.
+A replacement now has three times as long. That was not timed. The first was on a slow machine and the others lacked the room's map, so the next step is to keep a second spare that has it.

@@ -21,6 +21,7 @@ constexpr os::Duration kRetry = 1s;
 constexpr os::Duration kFirstPause = 200ms;
 constexpr os::Duration kLongestPause = 1s;
 constexpr int kPatiencesOfSlow = 6;
+constexpr int kTimesForReplacement = 3;
 constexpr int kPatiencesOfSilence = 8;
 // Before saying "full", for recorders that may have room and be restarting.
 constexpr os::Duration kRestartWait = 3s;
@@ -332,7 +333,12 @@ class Round {
   os::Duration time_to_hedge(const Candidate& last) const {
     if (order_.hedges_early) return std::max(order_.hedge_after.value(), longest_hold_ * 3 / 2);
     const os::Duration delay = host_.loop.lag() + host_.network.round_trip(last.info.address());
-    return std::max(order_.hedge_after.value(), host_.timings.outlier_factor * longest_hold_) +
+    // One that was asked in another's place needs that long for the bytes that it lacks.
+    const auto place =
+        std::ranges::find(result_.asked, last.info.address()) - result_.asked.begin();
+    const int times = std::cmp_less(place, order_.copies) ? 1 : kTimesForReplacement;
+    return std::max(times * order_.hedge_after.value(),
+                    host_.timings.outlier_factor * longest_hold_) +
            2 * delay;
   }
 

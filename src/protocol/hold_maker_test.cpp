@@ -440,6 +440,15 @@ TEST_F(HoldMaker, AsksOneMoreForEachLateRecorderOnlyIfThatCostsTheMakerNothing) 
   EXPECT_THAT(machines(make()), UnorderedElementsAre("a", "b", "c"));
 }
 
+TEST_F(HoldMaker, GivesAReplacementTimeForItsBytesBeforeItAsksYetAnother) {
+  for (const char* name : {"a", "b"}) add(name);
+  add("down").refusals = 1000;
+  add("spare").sync_time = 350ms;
+  add("c");
+  order.hedge_after = 150ms;
+  EXPECT_THAT(make().asked, UnorderedElementsAre("a:1", "b:1", "down:1", "spare:1"));
+}
+
 TEST_F(HoldMaker, AfterALongWaitAsksOnlyTheEarlierHoldersOfARelease) {
   for (const char* name : {"a", "b"}) add(name);
   add("slow").sync_time = 600ms;
