@@ -139,3 +139,7 @@ So the two runs differ by more than the product, and no change's gain is known b
 **The answers.** Taking the syncs out of the look-up gained nothing that this run can show, so that guess was wrong. The burst's tail in dispatch fell from 3.4 s to 2.0, but its median did not.
 **What stands in the way.** Machines with rooms are 40% idle, and a re-run takes 0.97 s of processor time. So the burst's 250 need about 1.2 s of every idle core, after 0.3 s of saving and finding, and they took 2.3 s at the median.
 The first 10 s are decided by saving, which takes 3 s for a tenth of the presses.
+
+## The third run
+
+**The question.** [100 machines](tracing-a-press.md#before-the-full-size) now meet the musts for F8-to-rerun. Do 1,000, with the index on disk and recorders that page? And what does `limits.toml` do at that size, where it has never run?

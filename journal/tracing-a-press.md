@@ -73,3 +73,6 @@ Without a shortcut they would play up to two minutes of steps first. A later pla
 ## Before the full size
 
 **The question.** The gateway's index is now on disk, recorders page sessions out, and a press goes first on a full core. Does `fleet.toml` still hold its gates on 100 machines, before 1,000 are borrowed?
+
+At 7bb882db, which lacked the paging, every must for F8-to-rerun held: 0.69 s at the median and 2.18 at 99%, with 1.32 for ordinary presses, 2.70 at a fault, 2.37 in the burst and 2.19 in the first 10 s. Finding a mark took 0.26 s.
+The hosts took only 1%, as in [the run](fleet-on-100-machines.md) that had 0.74 and 2.96. It failed Tick by a p99.9 of 522 µs, and Recovers by one press of 1.81 s. Eight rooms left a healthy recorder.
