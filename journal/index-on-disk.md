@@ -48,3 +48,27 @@ A recorder could have kept each inventory until the gateway had saved it. Entrie
 - A recalled recorder whose disk had been replaced was kept as its marks' last hope. They stayed `unreachable`, where a gateway with no index says `lost`. `tickrec-simulate --index` found that in 11 of 60 seeds.
 - Reading cards ahead of searches took a fifth of the first build, since listings kept dropping the blocks. It now waits for them to end.
 - Resuming first asked for the last 80 s of holds, and for an hour of them from any recorder with an unenrolled mark. Under writes some always have one. It now asks back to the oldest such mark.
+- With 15,000 marks and 32 MB of pages in memory, the first run peaked at 508 MB. With 8,000 and 24 MB, and no reading ahead during listings, it was 454.
+- A gateway with no index hears small recorders long before large ones, and would have replaced the copies that it had yet to hear of. Repair now waits for first listings.
+
+## What it costs
+
+[The performance page](../docs/performance.md#a-gateway-with-a-million-marks) has the figures for a million marks. These two pairs ran side by side on a busy machine, once each.
+
+| Processor time, s | Before | After |
+|---|--:|--:|
+| `tickrec-simulate 7 --fleet 1000 --until backlog` | 193 | 193 |
+| `gateway-bench --recorders 1000 --rooms 4000 --delegates 32`: 10 s of inventories and 25 marks a second | 1.56 | 1.44 |
+| The same: building the index of 50,000 marks | 10.2 | **22.2** |
+| The same: a third of the recorders list again | 3.1 | **7.4** |
+
+A listing now reads and writes each mark. Its profile is flat: a third is SQLite, and a fifth is parsing and freeing inventories.
+
+## Next steps
+
+- **Ten million marks** were not tried, since that needs 20 GB and over an hour. Cards would not fit in memory, and a search would hold the thread for several seconds. Store blocks packed on disk, and let a scan yield.
+- **A recorder that restarts lists everything.** Compare digests of its sessions by day, and list only the days that differ. Until then a listing of over 40 s is taken for a loss.
+- **Keepers still have every row in memory**, and a watch of every held mark. `ledger::Rows` could be a `cache::Database` in an unnamed file, which the log refills at each start.
+  Its reads would throw, and a failure would make `Storage::is_whole()` false, so the keeper fetches a snapshot. The file must count in the budget, and give way to the log. A keeper would start several times more slowly.
+- **Holders still announce every id** every ten minutes, and remember each. Only registrars are bounded. Sessions that are paged out could be left to the gateways.
+- History repair keeps a job for each session of a lost recorder, and the list of diverged builds an entry for each diverged mark.
