@@ -19,6 +19,9 @@ In the simulation it takes 46% in the third minute, and no room moves from the f
 Our first version moved a room in a steady fleet of eight with 90 rooms. A small fleet's placer let a recorder that had the map be busier by a quarter and ten streams, which is past a crowd.
 Making rooms as tolerant would have ended the doubling at 33%. So that placer now passes over a recorder with 18 streams and a tenth more than the average.
 
+On 100 machines with 12 streams each, two recorders were destroyed, and two others took enough of their rooms to be crowded. Eight rooms then moved again, which is the 2% that a fleet may.
+So in a fleet of over 16 a crowd starts past the 32 streams that any recorder admits. We have not run that on 100 machines.
+
 Under 24 streams nothing moves. A move costs a base, and such a recorder is far from busy. Marks already held stay where they are until a share is 90% full.
 
 ## Repair of a large recorder

@@ -478,7 +478,9 @@ TEST_F(Placing, ACrowdedRecorderTurnsNewRoomsAwayUnlessTheyHaveNowhereElse) {
   EXPECT_TRUE(stream(rooms.front()));
   EXPECT_EQ(desk.host().detector.condition(addresses[0]).load, 100);
   universe.run_for(2s);
+  EXPECT_EQ((*stream(rooms.front())).crowd(), 0U) << "those that it admitted may stay";
   EXPECT_TRUE(stream(rooms.back()));
+  EXPECT_EQ((*stream(rooms.front())).crowd(), 33U);
 }
 
 TEST_F(Placing, OneMapSpreadsOverTheFleet) {

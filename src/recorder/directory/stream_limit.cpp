@@ -51,7 +51,10 @@ uint8_t StreamLimit::percent_used() {
 }
 
 uint32_t StreamLimit::crowd() {
-  return streams() >= kLeastCrowd && streams() > kCrowdFactor * usual() ? streams() : 0;
+  // In a large fleet a lost recorder's rooms fill its neighbours to the limit, and may stay.
+  const bool has_many =
+      overlay_.is_small() ? streams() >= kLeastCrowd : streams() > kFewestAdmitted;
+  return has_many && streams() > kCrowdFactor * usual() ? streams() : 0;
 }
 
 }  // namespace tickrec::recorder
