@@ -67,8 +67,9 @@ A listing now reads and writes each mark. Its profile is flat: a third is SQLite
 ## Next steps
 
 - **Ten million marks** were not tried, since that needs 20 GB and over an hour. Cards would not fit in memory, and a search would hold the thread for several seconds. Store blocks packed on disk, and let a scan yield.
-- **A recorder that restarts lists everything.** Compare digests of its sessions by day, and list only the days that differ. Until then a listing of over 40 s is taken for a loss.
+- **A recorder that restarts lists everything.** Compare digests of its sessions by day, and list only the days that differ.
 - **Keepers still have every row in memory**, and a watch of every held mark. `ledger::Rows` could be a `cache::Database` in an unnamed file, which the log refills at each start.
   Its reads would throw, and a failure would make `Storage::is_whole()` false, so the keeper fetches a snapshot. The file must count in the budget, and give way to the log. A keeper would start several times more slowly.
 - **Holders still announce every id** every ten minutes, and remember each. Only registrars are bounded. Sessions that are paged out could be left to the gateways.
 - History repair keeps a job for each session of a lost recorder, and the list of diverged builds an entry for each diverged mark.
+- **A restart costs more with many groups.** With 200,000 marks on 999 recorders, placed by chance, nearly every session is a group. Three restarts took 5.2, 6.2 and 5.3 s, which misses the must. A million on so many were not tried.

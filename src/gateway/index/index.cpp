@@ -20,6 +20,16 @@ constexpr size_t kFewestInOutage = 3;     // Machines.
 constexpr size_t kPartInOutage = 20;
 constexpr size_t kMarksInBatch = 500;
 
+// To replace a large recorder's copies takes far longer than to hear of them. Three copies within a
+// minute are promised only of small ones.
+os::Duration longest_listing(const Recorder& recorder) {
+  constexpr uint64_t kSmallGigabytes = 10;
+  constexpr uint64_t kMostSeconds = 1800;
+  const uint64_t gigabytes = recorder.usage.held_bytes() / 1'000'000'000;
+  const uint64_t seconds = std::min(gigabytes - std::min(gigabytes, kSmallGigabytes), kMostSeconds);
+  return kLongestListing + std::chrono::seconds(seconds);
+}
+
 // Throws kInvalid before anything is changed, so that no inventory is ever applied in part.
 void check_ids(const protocol::Inventory& inventory) {
   for (const protocol::HoldEntry& entry : inventory.holds()) {
@@ -361,8 +371,8 @@ void Index::check_presence(bool behind) {
     const bool may_yet_report =
         is_doubted && (recorder.echo == Echo::kUnasked || recorder.echo == Echo::kAnswer) &&
         overdue < kLongestDoubt;
-    const bool listing =
-        now - recorder.last_heard < kSilence && silence < kLongestListing && !recorder.failing;
+    const bool listing = now - recorder.last_heard < kSilence &&
+                         silence < longest_listing(recorder) && !recorder.failing;
     const os::Duration grace = recorder.is_in_outage ? kGraceInOutage + recorder.slowed_by : kGrace;
     if (silence >= grace && !listing && !unasked_.contains(id)) {
       set_presence(recorder, Presence::kGone);

@@ -104,6 +104,18 @@ TEST_F(IndexTest, ARecorderThatIsStillListingIsGivenLonger) {
   }
 }
 
+TEST_F(IndexTest, ALargeRecorderThatIsStillListingIsGivenLongerStill) {
+  const Recorder& recorder = *index.fleet().find(RecorderId(recorders[0].info.id()));
+  recorders[0].usage.set_held_bytes(110'000'000'000);
+  recorders[0].restart();
+  const auto longest = kLongestListing + 100s;
+  for (auto listing = 1s; listing <= longest; ++listing) {
+    recorders[0].next.set_more(true);
+    pass(1s);
+    ASSERT_EQ(recorder.presence, listing < longest ? Presence::kSilent : Presence::kGone);
+  }
+}
+
 TEST_F(IndexTest, OnlyWholeCopiesOnDistinctMachinesCount) {
   recorders[1].info.set_machine("m0");
   const format::Hold hold = new_mark({0, 1, 2});
