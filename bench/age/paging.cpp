@@ -185,7 +185,8 @@ os::Task<> add_copies(os::Host& host, Store& store, const Plan& plan, size_t cou
     for (; segment_count < spread + number * kSessionBytes / kSegmentBytes; ++segment_count)
       segments.push_back(add_sparse_segment(host, plan.folder, Lane::kLog));
     while (segments.size() > spread) segments.pop_front();
-    if ((table.offset += table.bytes) + table.bytes > kSegmentBytes)
+    table.offset += table.bytes;
+    if (table.offset + table.bytes > kSegmentBytes)
       table = {add_sparse_segment(host, plan.folder, Lane::kTables), 0, table.bytes};
 
     Row& row = rows.emplace_back();

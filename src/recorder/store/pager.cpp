@@ -124,7 +124,8 @@ os::Task<Pager::Uses> Pager::borrow_first(Order order, uint64_t bytes, uint64_t 
   uint64_t found_bytes = 0;
   for (const Row* row : store_.catalogue.first_in(order, kSessionsAtOnce)) {
     sessions.push_back(row->session());
-    if ((found_bytes += row->head.*part) >= bytes) break;
+    found_bytes += row->head.*part;
+    if (found_bytes >= bytes) break;
   }
   return borrow(std::move(sessions));
 }

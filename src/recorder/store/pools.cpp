@@ -75,7 +75,9 @@ std::vector<PoolId> Pools::broken() const {
 
 void Pools::count_row(PoolId id, int sign) {
   const auto found = pools_.find(id);
-  if (found != pools_.end() && (found->second.rows_ += sign) == 0) erase(id);
+  if (found == pools_.end()) return;
+  found->second.rows_ += sign;
+  if (found->second.rows_ == 0) erase(id);
 }
 
 void Pools::count_need(PoolId id, Need need, TeamNumber team, int sign) {

@@ -77,7 +77,8 @@ os::Task<> Scrubber::check_holds() {
     uint64_t bytes = 0;
     for (const Place& place : places) bytes += place.bytes;
     co_await store_.volume.verify(std::move(places));
-    if ((read_bytes += bytes) > kUnpacedBytes && bytes > 0)
+    read_bytes += bytes;
+    if (read_bytes > kUnpacedBytes && bytes > 0)
       co_await os::sleep(loop_, kHurriedTimePerByte * static_cast<int64_t>(bytes));
   }
   co_await store_.review();
