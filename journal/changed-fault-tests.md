@@ -163,3 +163,9 @@ The referee's author read the change, and found it as strict: it learns only of 
 ## The load driver, with cold stores
 
 Its watch on repair counts each listed store as one holder. A second reader found it as strict without stores. With them it takes the listing's word, as it does for recorders, and the audit's re-runs still judge loss.
+
+## Trials that are no longer put off
+
+`FirstBase.IsNotSentToBusyRecordersThatKnowItsBuild` became `WaitsForBusyRecordersToTryItsRecipeAndIsSentOnlyIfThatFails`. The old test was wrong, since it demanded the loss of a session whose game made another world.
+A second reader found the new one stricter. Its workers are as slow, it still packs nothing for a game that repeats, and every step must now re-run from each recorder in both cases.
+It no longer checks that steps are unlisted before the trial, since the room's end now waits for that.
