@@ -29,7 +29,7 @@ class PairedJob {
         steps_(intervals.trial.steps),
         starts_{steps_.first} {
     for (const Step step : checkpoints_among(recording, steps_)) {
-      if (step >= starts_.back() + 2 * kOverlapSteps && step + kOverlapSteps < steps_.last)
+      if (step > starts_.back() + kOverlapSteps && step + kOverlapSteps < steps_.last)
         starts_.push_back(step);
     }
     played_.resize(starts_.size());
