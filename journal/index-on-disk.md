@@ -72,4 +72,5 @@ A listing now reads and writes each mark. Its profile is flat: a third is SQLite
   Its reads would throw, and a failure would make `Storage::is_whole()` false, so the keeper fetches a snapshot. The file must count in the budget, and give way to the log. A keeper would start several times more slowly.
 - **Holders still announce every id** every ten minutes, and remember each. Only registrars are bounded. Sessions that are paged out could be left to the gateways.
 - History repair keeps a job for each session of a lost recorder, and the list of diverged builds an entry for each diverged mark.
-- **A restart costs more with many groups.** With 200,000 marks on 999 recorders, placed by chance, nearly every session is a group. Three restarts took 5.2, 6.2 and 5.3 s, which misses the must. A million on so many were not tried.
+- **A restart costs more with many groups.** With 200,000 marks on 999 recorders, placed by chance, nearly every session is a group. Three restarts took 5.3, 5.6 and 5.2 s, which misses the must.
+  Recorders in such a fleet wait up to 5 s between calls to a gateway that was down. Assessing groups only once they have resumed cut the processor time from 4.6 s to 2.6. A million on so many were not tried.

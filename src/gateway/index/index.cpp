@@ -18,6 +18,7 @@ constexpr size_t kTombstonesInReplyToMore = 200;
 constexpr uint64_t kLatestRepeat = 1024;  // An inventory from further back is of another stream.
 constexpr size_t kFewestInOutage = 3;     // Machines.
 constexpr size_t kPartInOutage = 20;
+constexpr auto kTimeToResume = 6s;  // A large fleet's heartbeat, and a call.
 constexpr size_t kMarksInBatch = 500;
 
 // To replace a large recorder's copies takes far longer than to hear of them. Three copies within a
@@ -394,6 +395,11 @@ void Index::check_presence(bool behind) {
 }
 
 void Index::review_groups() {
+  // After a restart, all groups would be assessed again for each few recorders that resume.
+  const auto is_awaited = [](const auto& entry) { return entry.second.is_recalled; };
+  if (loop_.now() < marks_.run().started + kTimeToResume &&
+      std::ranges::any_of(fleet_.all(), is_awaited))
+    return;
   for (const GroupId group : marks_.take_reassessed()) {
     if (marks_.groups()[group].has_lost_copies) untidy_.add(group);
     watchers.group_changed(marks_.groups().likeness(group));
