@@ -28,7 +28,9 @@ Loop::~Loop() {
 }
 
 Timer Loop::at(Time time, std::function<void()> callback) {
-  const Timer::Key key{std::max(time, now()), scheduled_++};
+  const Time set_at = now();
+  if (time > set_at && time != kNever) time = set_at + wait_in_place_of(time - set_at);
+  const Timer::Key key{std::max(time, set_at), scheduled_++};
   const auto entry = queue_.emplace(key, std::move(callback)).first;
   if (entry == queue_.begin()) on_earliest(key.first);
   return {*this, key};

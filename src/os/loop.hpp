@@ -66,6 +66,8 @@ class Loop {
   Time next_due() const { return queue_.empty() ? kNever : queue_.begin()->first.first; }
   // Called when a callback is scheduled ahead of all others.
   virtual void on_earliest(Time /*time*/) {}
+  // Rule 41: safety depends on no timer, so a simulation may end any wait early or late.
+  virtual Duration wait_in_place_of(Duration wait) { return wait; }
 
  private:
   friend class Timer;

@@ -1,7 +1,5 @@
 #include "sim/universe.hpp"
 
-#include "sim/timings.hpp"
-
 namespace tickrec::sim {
 namespace {
 
@@ -49,6 +47,7 @@ Process::Process(Universe& universe, const std::string& machine, protocol::Role 
       machine_(machine),
       clock_offset_(universe.random().up_to(1000h)),
       random_(universe.random()()),
+      waits_(universe.waits_factor, random_),
       network_(make_network(universe.wires, *this, machine,
                             fmt::format("{}/{}", role_name(role), name.empty() ? machine : name),
                             std::bind_front(&Process::spend, this))),

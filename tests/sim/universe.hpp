@@ -5,6 +5,7 @@
 #include "os/signing.hpp"
 #include "protocol/access.hpp"
 #include "sim/storage.hpp"
+#include "sim/timings.hpp"
 #include "sim/wires.hpp"
 
 // Machines, their disks and the network between them, in one thread and from one seed.
@@ -37,6 +38,8 @@ class Universe {
   Wires wires;
   // Each new process draws its timings from up to so many times the usual ones, or as many less.
   double timings_factor = 1;
+  // Likewise for how long each of its sleeps and timeouts lasts. Its clock stays true.
+  double waits_factor = 1;
 
  private:
   std::map<std::string, Storage> disks_;
@@ -88,6 +91,7 @@ class Process : os::Loop {
   os::Duration time_asleep() const override { return slept; }
   void run_elsewhere(std::function<void()> work, std::function<void()> done) override;
   void on_earliest(os::Time time) override;
+  os::Duration wait_in_place_of(os::Duration wait) override { return waits_.vary(wait); }
   void take_turn();
   void spend(os::Duration time);
   void end();
@@ -103,6 +107,7 @@ class Process : os::Loop {
   uint64_t jobs_ = 0;
 
   SeededRandom random_;
+  const VariedWaits waits_;
   const std::unique_ptr<os::Network> network_;
   const std::unique_ptr<os::Disk> disk_;
   os::Host host_;

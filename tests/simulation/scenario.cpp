@@ -29,11 +29,13 @@ struct Pace {
   bool young_rooms = false;
   bool spoils_indexes = false;
   bool brief_rooms = false;
-  double timings_factor = 1;  // As in Universe.
+  double timings_factor = 1;  // These two are as in Universe.
+  double waits_factor = 1;
 };
 
 sim::Universe& varied(sim::Universe& universe, const Pace& pace) {
   universe.timings_factor = pace.timings_factor;
+  universe.waits_factor = pace.waits_factor;
   return universe;
 }
 
@@ -481,7 +483,11 @@ Verdict run_varied_timers(uint64_t seed) {
     if (seed % 2 == 1) drawn.small_fleet = 0;
     return drawn;
   };
-  const Pace pace{.rounds = 2, .between_events = 300ms, .changes = true, .timings_factor = 8};
+  const Pace pace{.rounds = 2,
+                  .between_events = 300ms,
+                  .changes = true,
+                  .timings_factor = 8,
+                  .waits_factor = 1.5};
   return Scenario(seed, shape, pace).run();
 }
 
