@@ -131,7 +131,7 @@ It had itself written the changes to `test_monitoring.py`, `test_http_connection
 | Test | Now | Judgement |
 |---|---|---|
 | `test_a_spread_proof_is_the_same_though_a_worker_dies` | The command has one core, since its own cores now race the workers and would win. It repeats until the killed worker had a play and two pieces are workers'. Each round demands the same report | As strict, by a model tester that did not write it. It asked for the part about the victim's play |
-| `test_but_not_if_the_user_chose_the_first_step`, an expected failure | Gone, since [it demanded a wrong answer](late-set-up.md#caches). A test of the report's reason, and of a patch that does keep to `--from`, takes its place | It causes no fault, and no second model has read it |
+| `test_but_not_if_the_user_chose_the_first_step`, an expected failure | Gone, since [it demanded a wrong answer](late-set-up.md#caches). A test of the report's reason, and of a patch that does keep to `--from`, takes its place | It causes no fault. [A second reader agrees](#from-8bf1f036-to-38c3bc86) |
 
 ## A second reading at 6a17bdee
 
@@ -169,3 +169,24 @@ Its watch on repair counts each listed store as one holder. A second reader foun
 `FirstBase.IsNotSentToBusyRecordersThatKnowItsBuild` became `WaitsForBusyRecordersToTryItsRecipeAndIsSentOnlyIfThatFails`. The old test was wrong, since it demanded the loss of a session whose game made another world.
 A second reader found the new one stricter. Its workers are as slow, it still packs nothing for a game that repeats, and every step must now re-run from each recorder in both cases.
 It no longer checks that steps are unlisted before the trial, since the room's end now waits for that.
+
+## From 8bf1f036 to 38c3bc86
+
+A model that wrote none of these changes read every test, checker and gate that lost a line, and judged by reading alone. It did not read new test files, except the referee of cold stores.
+Those that are listed neither here nor above only gained cases or assertions, or follow a changed interface.
+
+| Test | Now | Judgement |
+|---|---|---|
+| The simulation's referee | It takes `over_quota` | As strict on the evidence: a recorder must have answered `SHARE_FULL`, and the audit's last press may be refused only if too few others are left. **It takes that recorder's word,** as it did before, so it would miss a quota that refuses too soon or refuses the wrong team. That is left to `teams_test.cpp` and `test_quotas.py` |
+| The load driver's refusals | `over_quota` gets the check for an early refusal | Stricter. The shares must be 80% full, and the gates excuse no such press |
+| `test_but_not_if_the_user_chose_the_first_step` | Gone | Rightly. For the same command it demanded the window's first step, and the test before it step 0, so both could not pass. That test is unchanged, and the successor demands the reason and a patch that keeps to `--from` |
+| The simulation's rules 8, 11 and 14 | A cold store counts as machines and zones | As strict without stores. **Looser with them,** by a changed promise. The referee reads the packs itself, but a harmed store counts unread until the next scrub |
+| `NoRuleDependsOnATimer` | Every sleep and timeout varies too | Stricter, though its eight seeds have other histories. Other scenarios draw nothing more for it |
+| The fleet's trial | Its re-runs have a budget of 3 s at p99 | Stricter. They had none |
+| `test_a_spread_proof_is_the_same_though_a_worker_dies` | As above | As strict. It repeats only for its premise, and one wrong report fails it |
+| `test_each_role_may_make_its_own_calls_and_no_other` | It has `viewer`, and the calls of hooks | Stricter, and no role gains an old call. **Its table lacks `ListQuotas` and `SetQuota`** |
+| The tests of a closed lobby and of a hard link | Two expected failures now pass | Stricter. A lobby that counts refused joins is the new expected failure |
+| `test_no_scope_can_keep_anything` | `test_no_scope_has_been_entered` | Stricter. Its first case is the old test |
+| `test_pods.py`, `test_links.py` | They skip the optional secret for sign-in, and `node_modules` | As strict. Both are new, and `test_studio.py` makes that secret |
+| `NewerFormat.OfALogCheckpointOrBuild`, the test of prefixes, the mutant `rule-10-evict` | A log of version 5, the index's own look-up, and moved code | As strict |
+| `bench/patch_loop/run` | A proof shares its mark's cache, where each had a new one | **Looser as a timing.** A repeated proof, and that on workers, meet a cache that has seen the fix. The verdict is demanded as before |
