@@ -143,3 +143,73 @@ The first 10 s are decided by saving, which takes 3 s for a tenth of the presses
 ## The third run
 
 **The question.** [100 machines](tracing-a-press.md#before-the-full-size) now meet the musts for F8-to-rerun. Do 1,000, with the index on disk and recorders that page? And what does `limits.toml` do at that size, where it has never run?
+
+1,000 were refused a third time. This is one run of 2361c78f on 500, where G was 0.64 s, and 159 patches were confirmed beside the presses. The limit is about 0.3 s at the median and 0.8 s at 99%.
+[The manual](../docs/performance.md#the-fleet) has it beside the musts. **It failed three gates.**
+
+- Tick: nine machines had a step priced over 1.5 ms. Each that was read was a single scan of 8 to 41 MB, long after its room's start. The p99.9 was 778 µs.
+- Recovers: acknowledgements had a p99 of 155 ms before the faults, and 276 after.
+- Ran as written: the set-up was given about 100 s, and one disk was then only 98.5% filled.
+
+| Presses, ms | Median | 90% | 99% | Last | Longest phase of the slowest tenth, in |
+|---|--:|--:|--:|--:|--:|
+| **all: 1707** | 804 | 1820 | 2870 | 4600 | |
+| save | 52 | 157 | 785 | 3070 | 13 |
+| command | 18 | 42 | 226 | 857 | 1 |
+| find | 78 | 170 | 655 | 1760 | 8 |
+| dispatch | 34 | 362 | 1110 | 2030 | 58 |
+| restore | 158 | 338 | 668 | 2230 | 7 |
+| catch_up | 0 | 41 | 91 | 1010 | 0 |
+| play | 355 | 695 | 1320 | 1690 | 84 |
+| rest | 11 | 23 | 58 | 227 | 0 |
+| **at_fault: 33** | 1770 | 2550 | 3320 | 3320 | |
+| save | 96 | 484 | 1770 | 1770 | 1 |
+| command | 32 | 47 | 165 | 165 | 0 |
+| find | 124 | 194 | 312 | 312 | 0 |
+| dispatch | 118 | 1030 | 1250 | 1250 | 1 |
+| restore | 265 | 595 | 2230 | 2230 | 1 |
+| catch_up | 0 | 81 | 231 | 231 | 0 |
+| play | 642 | 1150 | 1530 | 1530 | 1 |
+| rest | 14 | 22 | 33 | 33 | 0 |
+| **at_start: 47** | 1210 | 2570 | 4600 | 4600 | |
+| save | 535 | 1970 | 3070 | 3070 | 5 |
+| command | 13 | 57 | 292 | 292 | 0 |
+| find | 86 | 292 | 1370 | 1370 | 0 |
+| dispatch | 15 | 89 | 595 | 595 | 0 |
+| restore | 185 | 366 | 766 | 766 | 0 |
+| catch_up | 0 | 0 | 0 | 0 | 0 |
+| play | 238 | 476 | 658 | 658 | 0 |
+| rest | 17 | 32 | 61 | 61 | 0 |
+| **in_burst: 226** | 1880 | 2560 | 3290 | 3600 | |
+| save | 73 | 297 | 769 | 1750 | 0 |
+| command | 34 | 94 | 458 | 569 | 0 |
+| find | 151 | 365 | 934 | 1760 | 4 |
+| dispatch | 381 | 1070 | 1550 | 2030 | 8 |
+| restore | 256 | 523 | 835 | 1780 | 2 |
+| catch_up | 0 | 82 | 103 | 179 | 0 |
+| play | 706 | 1200 | 1530 | 1690 | 9 |
+| rest | 16 | 38 | 97 | 227 | 0 |
+| **ordinary: 1401** | 763 | 1080 | 1930 | 2940 | |
+| save | 50 | 113 | 324 | 742 | 3 |
+| command | 16 | 33 | 109 | 857 | 1 |
+| find | 71 | 133 | 256 | 1250 | 7 |
+| dispatch | 31 | 244 | 544 | 1120 | 26 |
+| restore | 148 | 299 | 557 | 1080 | 22 |
+| catch_up | 0 | 40 | 86 | 1010 | 1 |
+| play | 340 | 510 | 815 | 1590 | 81 |
+| rest | 10 | 19 | 42 | 152 | 0 |
+
+| Cores, % | games | driver | uplinks | recorder | gateway | worker | plays | others | interrupts | stolen | disk | idle | Packets a second: median; 99% | MB sent a second | Connections |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| events, gateway m497 | 0 | 2 | 0 | 3 | 13 | 0 | 0 | 13 | 3 | 1 | 0 | 68 | 390; 1890 | 0.2; 17.6 | 402; 556 |
+| events, with rooms | 35 | 6 | 3 | 2 | 0 | 0 | 0 | 7 | 2 | 3 | 0 | 42 | 202; 852 | 0.3; 7.7 | 168; 273 |
+| events, without rooms | 0 | 2 | 0 | 2 | 0 | 1 | 32 | 10 | 2 | 4 | 0 | 46 | 282; 1440 | 0.0; 5.7 | 271; 420 |
+| quiet, gateway m497 | 0 | 2 | 0 | 2 | 10 | 0 | 0 | 11 | 2 | 1 | 0 | 75 | 325; 547 | 0.1; 2.0 | 341; 558 |
+| quiet, with rooms | 35 | 6 | 2 | 2 | 0 | 0 | 0 | 7 | 2 | 2 | 0 | 45 | 188; 546 | 0.3; 5.4 | 154; 257 |
+| quiet, without rooms | 0 | 2 | 0 | 2 | 0 | 1 | 26 | 9 | 2 | 3 | 0 | 54 | 251; 885 | 0.0; 4.2 | 265; 392 |
+| start, gateway m497 | 0 | 2 | 0 | 10 | 12 | 0 | 0 | 18 | 3 | 1 | 0 | 57 | 787; 2380 | 0.2; 2.4 | 308; 333 |
+| start, with rooms | 37 | 5 | 8 | 5 | 0 | 3 | 2 | 8 | 2 | 4 | 0 | 24 | 239; 1130 | 0.3; 4.4 | 158; 257 |
+| start, without rooms | 0 | 2 | 0 | 4 | 0 | 2 | 2 | 9 | 2 | 3 | 0 | 74 | 193; 1050 | 0.0; 2.2 | 304; 386 |
+
+**The answers.** The 99% fell from 3.5 s to 2.9, and the burst's median from 2.3 to 1.9. The machines differ from the last run's, so only [the alternating run](tracing-a-press.md#five-changes-each-by-itself) says what a change gains by itself.
+Ordinary presses now find their mark in 0.26 s at 99%, and the burst's in 0.93. The last were the burst's, which wait for a core, and the first ten seconds', which wait to be saved.
