@@ -25,8 +25,8 @@ The price: a set-up that reads a run a second time, over 16 MiB later, gets it f
 The spool is memory, and its copies are written on the uplink's own thread. With hard links, the cache may be emptied at any time, and an unsent folder is still whole by itself.
 Lists of pinned parts would have needed their own eviction and their own repair after a kill.
 
-SHA-256 of 4 GB takes about 2.5 s, so a part is found by XXH3-128. Its object still has a SHA-256. Checking that at each use would read 1 GB from a cold disk at each start, so it is done once for each boot or write.
-A test by a second reader found two holes in that: a file that held another valid part passed, and a part that rotted stayed for every later room. The file now has its name inside, and a sender removes a bad one.
+SHA-256 of 4 GB takes about 2.5 s, so a part is found by XXH3-128. Its object still has a SHA-256. At first that was checked once for each boot or write, by a stamp in the file's time, to spare a start the reading of 1 GB from a cold disk.
+But [a part that rotted kept its stamp](bugs/rotted-part.md), and cost every room that used it. Each use now reads the file whole, and checks an XXH3-128 that covers its name too.
 
 ## Cutting
 

@@ -4,6 +4,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Lost data
 
+- [A room that used a rotted part of the cache could never be saved](rotted-part.md): **partly fixed**
 - [Reading sessions that were only recipes evicted them](reading-recipes-evicts-them.md)
 - [A copy that was stored late made `release --newer-than` take an old mark](late-copy-renews-age.md)
 - [A server that crashed as a container's first process left no mark](crash-in-a-container-leaves-no-mark.md)

@@ -5,7 +5,7 @@
 #include <sys/statvfs.h>
 #include <xxhash.h>
 
-#include <fstream>
+#include <array>
 
 #include "base/container.hpp"
 #include "base/files.hpp"
@@ -25,22 +25,45 @@ constexpr uint64_t kLeastFreeBytes = 512 * limits::kMiB;
 // Far longer than a part takes to pack. Whoever has claimed it may be frozen.
 constexpr auto kPatienceForClaim = 1s;
 constexpr auto kClaimCheckInterval = 2ms;
+// Small enough to be hashed while it is in the processor's cache.
+constexpr size_t kReadBytes = 64 << 10;
 
-// Parts are not synced, so a power cut may have torn any. One is trusted if the nanoseconds of its
-// time of change are these, which any write and any boot make false. The seconds are its last use.
-long stamp() {
-  static const long of_this_boot = [] {
-    std::string boot;
-    const bool is_known{std::ifstream("/proc/sys/kernel/random/boot_id") >> boot};
-    if (!is_known) boot = std::to_string(std::chrono::system_clock::now().time_since_epoch() / 1ns);
-    return static_cast<long>(XXH3_64bits(boot.data(), boot.size()) % (std::nano::den - 1) + 1);
-  }();
-  return of_this_boot;
+std::string in_hex(XXH128_hash_t hash) {
+  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
 }
 
-void put_stamp(const Fd& file) {
-  const std::array<timespec, 2> times{{{.tv_nsec = UTIME_OMIT}, {time(nullptr), stamp()}}};
-  futimens(file.get(), times.data());
+// Of a part's name, its id and its object, so the file of another part fails it too.
+class Checksum {
+ public:
+  Checksum(std::string_view name, const ObjectId& id) {
+    XXH3_128bits_reset(&state_);
+    add(name);
+    add(id.view());
+  }
+
+  void add(BytesView bytes) { XXH3_128bits_update(&state_, bytes.data(), bytes.size()); }
+  std::string text() const { return in_hex(XXH3_128bits_digest(&state_)); }
+
+ private:
+  XXH3_state_t state_;
+};
+
+// A file's time and size say nothing of rot, and only now are the part's bytes at hand to pack it
+// again. So every use reads it whole.
+std::optional<Part> read_if_sound(const Fd& file, const std::string& name) {
+  Bytes head(Part::kHeadBytes, '\0');
+  if (TEMP_FAILURE_RETRY(read(file.get(), head.data(), head.size())) != std::ssize(head))
+    return std::nullopt;
+  Part part{ObjectId(BytesView(head).substr(Part::kChecksumBytes)), 0, name};
+  Checksum checksum(name, part.id);
+  std::array<char, kReadBytes> block;
+  while (const ssize_t count = TEMP_FAILURE_RETRY(read(file.get(), block.data(), block.size()))) {
+    if (count < 0 || part.bytes + count > limits::kObjectBytes) return std::nullopt;
+    checksum.add({block.data(), static_cast<size_t>(count)});
+    part.bytes += count;
+  }
+  if (!head.starts_with(checksum.text())) return std::nullopt;
+  return part;
 }
 
 }  // namespace
@@ -64,11 +87,10 @@ void DiskPacker::await(std::unique_lock<std::mutex>& lock, Condition condition) 
 
 size_t DiskPacker::add(BytesView part) {
   const XXH128_hash_t hash = XXH3_128bits(part.data(), part.size());
-  const auto [known, is_new] =
-      numbers_.emplace(fmt::format("{:016x}{:016x}", hash.high64, hash.low64), numbers_.size());
+  const auto [known, is_new] = numbers_.emplace(in_hex(hash), numbers_.size());
   const auto& [name, number] = *known;
   if (!is_new) return number;
-  if (std::optional<Part> found = take_from_machine(name, Doubted::kLeave)) {
+  if (std::optional<Part> found = take_from_machine(name)) {
     const std::scoped_lock lock(mutex_);
     packed_.emplace_back(Packed{std::move(*found)});
     return number;
@@ -105,26 +127,14 @@ PackedParts DiskPacker::finish() && {
 }
 
 // The link comes first, so that the file which is looked at is the one that the session keeps.
-std::optional<Part> DiskPacker::take_from_machine(const std::string& name, Doubted doubted) const {
+std::optional<Part> DiskPacker::take_from_machine(const std::string& name) const {
   const os::Path shared = machine_folder_ / name, own = own_folder_ / name;
   if (machine_folder_.empty() || (link(shared.c_str(), own.c_str()) != 0 && errno != EEXIST))
     return std::nullopt;
-  const Fd file(open(own.c_str(), O_RDONLY | O_CLOEXEC));
-  struct stat status{};
-  if (fstat(file.get(), &status) != 0) return std::nullopt;
-  const bool is_trusted = status.st_mtim.tv_nsec == stamp();
-  if (!is_trusted && doubted == Doubted::kLeave) return std::nullopt;
-
-  const uint64_t size = std::min<uint64_t>(status.st_size, limits::kObjectBytes);
-  Bytes start(is_trusted ? Part::kHeadBytes : size, '\0');
-  if (size > Part::kHeadBytes &&
-      pread(file.get(), start.data(), start.size(), 0) == std::ssize(start) &&
-      start.starts_with(name)) {
-    const ObjectId id(BytesView(start).substr(Part::kNameBytes, ObjectId::kSize));
-    if (is_trusted || id == format::object_id(BytesView(start).substr(Part::kHeadBytes))) {
-      put_stamp(file);
-      return Part{id, size - Part::kHeadBytes, name};
-    }
+  const Fd file(open(own.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  if (std::optional<Part> part = read_if_sound(file, name)) {
+    futimens(file.get(), nullptr);  // The least recently used go first.
+    return part;
   }
   log::info("a damaged part is packed again", "file", shared.native());
   unlink(shared.c_str());
@@ -149,8 +159,7 @@ Fd DiskPacker::claim(const Job& job) {
 
 DiskPacker::Packed DiskPacker::pack(const Job& job) {
   const Fd claimed = claim(job);
-  if (std::optional<Part> found = take_from_machine(job.name, Doubted::kCheck))
-    return {std::move(*found)};
+  if (std::optional<Part> found = take_from_machine(job.name)) return {std::move(*found)};
   Bytes content = format::compress(job.raw);
   ++compressed_parts_;
   Part part{format::object_id(content), content.size(), job.name};
@@ -171,9 +180,10 @@ void DiskPacker::write(const Part& part, BytesView content) const {
   const os::Path own = own_folder_ / part.name;
   const Fd file(open(own.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR),
                 "make its file");
-  write_all(file.get(), part.name + part.id.bytes());
+  Checksum checksum(part.name, part.id);
+  checksum.add(content);
+  write_all(file.get(), checksum.text() + part.id.bytes());
   write_all(file.get(), content);
-  put_stamp(file);
   if (!machine_folder_.empty())
     std::ignore = link(own.c_str(), (machine_folder_ / part.name).c_str());
 }

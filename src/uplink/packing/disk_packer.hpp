@@ -13,9 +13,9 @@
 namespace tickrec::uplink {
 
 // Packs parts into files, once on a machine. A part is known by the hash of its bytes. One that the
-// machine's folder has costs only that hash and a hard link. The others are compressed on all
-// cores, and then linked into the machine's folder too. What the disk does not take stays in
-// memory.
+// machine's folder has costs only that hash, a check of its file and a hard link. The others are
+// compressed on all cores, and then linked into the machine's folder too. What the disk does not
+// take stays in memory.
 class DiskPacker final : public format::Packer {
  public:
   // Either folder may be empty. With more than `most_bytes_in_memory` there, it throws kDiskFull.
@@ -39,9 +39,8 @@ class DiskPacker final : public format::Packer {
     uint64_t place_of_claim = 0;
     Bytes raw;
   };
-  enum class Doubted : uint8_t { kLeave, kCheck };
 
-  std::optional<Part> take_from_machine(const std::string& name, Doubted doubted) const;
+  std::optional<Part> take_from_machine(const std::string& name) const;
   Fd claim(const Job& job);
   Packed pack(const Job& job);
   void write(const Part& part, BytesView content) const;

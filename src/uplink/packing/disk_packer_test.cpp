@@ -72,9 +72,23 @@ TEST_F(Packing, OnlyPartsThatWereDamagedSinceArePackedAgain) {
   const std::vector<fs::path> files(fs::directory_iterator(machine()), {});
   (std::fstream(files[0]).seekp(Part::kHeadBytes + 2) << "damage").flush();
   fs::resize_file(files[1], 0);
-  fs::last_write_time(files[2], fs::file_time_type());  // As after a boot.
+  fs::last_write_time(files[2], fs::file_time_type());  // Only old.
   fs::copy_file(files[3], files[4], fs::copy_options::overwrite_existing);
   EXPECT_EQ(pack_all(new_folder().path()), 3);
+  EXPECT_EQ(pack_all(new_folder().path()), 0);
+}
+
+TEST_F(Packing, PartsThatRottedAnywhereWithTheirTimesKeptAreAllPackedAgain) {
+  pack_all(new_folder().path());
+  const std::vector<fs::path> files(fs::directory_iterator(machine()), {});
+  for (size_t i = 0; i < kParts; ++i) {
+    const fs::file_time_type time = fs::last_write_time(files[i]);
+    Bytes content = read_file(files[i]);
+    content[i * (content.size() - 1) / (kParts - 1)] ^= 1;
+    std::fstream(files[i]) << content;
+    fs::last_write_time(files[i], time);
+  }
+  EXPECT_EQ(pack_all(new_folder().path()), kParts);
   EXPECT_EQ(pack_all(new_folder().path()), 0);
 }
 

@@ -11,9 +11,9 @@
 namespace tickrec::uplink {
 
 struct Part {
-  // Its file has its name, its id, and then the object.
-  static constexpr size_t kNameBytes = 32;
-  static constexpr size_t kHeadBytes = kNameBytes + ObjectId::kSize;
+  // Its file has a checksum, its id, and then the object.
+  static constexpr size_t kChecksumBytes = 32;
+  static constexpr size_t kHeadBytes = kChecksumBytes + ObjectId::kSize;
 
   ObjectId id;
   uint64_t bytes = 0;  // Of the object.

@@ -51,6 +51,17 @@ def write_zeros(path, megabytes):
     return path
 
 
+def rot(part):
+    """As a disk does it: in place, with the same size and time."""
+    before = part.stat()
+    with open(part, "r+b") as file:
+        file.seek(-2, os.SEEK_END)
+        last = file.read()
+        file.seek(-2, os.SEEK_END)
+        file.write(bytes(byte ^ 0xff for byte in last))
+    os.utime(part, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
 class Machine:
     """Records a server with a large build, which reads a large map, to a cluster."""
 
@@ -147,6 +158,17 @@ def test_a_damaged_cache_and_a_map_that_is_written_over_change_no_recording(mach
     machine.expect_whole_marks()
 
 
+def test_a_room_is_saved_though_every_part_in_the_cache_has_rotted(machine, servers):
+    servers.env["HOME"] = str(machine.cluster.folder)
+    servers.record(machine.server, machine.map)  # To a file, so no recorder has the parts.
+    parts = list(machine.cache.iterdir())
+    assert len(parts) >= 8
+    for part in parts:
+        rot(part)
+    await_answer(machine.start())
+    machine.expect_whole_marks()
+
+
 def test_a_new_uplink_sends_the_parts_after_the_cache_has_gone(machine):
     room = machine.start_in_an_outage()
     shutil.rmtree(machine.cache)
@@ -169,14 +191,21 @@ def test_a_killed_rooms_mark_is_sent_from_its_unsent_folder_alone_wherever_that_
 def test_a_sender_says_so_if_a_part_has_rotted_and_the_next_room_packs_it_again(machine):
     kill_with_its_uplink(machine.start_in_an_outage())
     [folder] = machine.part_folders()
-    part = next(folder.iterdir())  # The cache has the same file.
-    before = part.stat()
-    part.write_bytes(part.read_bytes()[:-6] + b"rotted")
-    os.utime(part, ns=(before.st_atime_ns, before.st_mtime_ns))
+    rot(next(folder.iterdir()))  # The cache has the same file.
     machine.end_the_outage()
     assert "is damaged on this machine" in machine.send_unsent(code=REFUSED).stderr
     assert not machine.cluster.json("marks")["marks"]
     await_answer(machine.start())
+    machine.expect_whole_marks()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/rotted-part.md")
+def test_a_mark_is_sent_though_a_part_has_rotted_since_its_room_opened(machine):
+    kill_with_its_uplink(machine.start_in_an_outage())
+    [folder] = machine.part_folders()
+    rot(next(folder.iterdir()))
+    machine.end_the_outage()
+    machine.send_unsent()
     machine.expect_whole_marks()
 
 
