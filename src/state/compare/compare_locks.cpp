@@ -17,8 +17,8 @@ struct LockType {
 };
 
 // What is left of a mutex's kind is its type and its robustness. A condition's flags have moved
-// from one update of libc to the next.
-constexpr std::array<uint32_t, 14> kConditionsNotes{0, 0, 0, 0, 0, 0, 0, 0, 7, 7};
+// from byte 36 to byte 28 in an update of libc.
+constexpr std::array<uint32_t, 14> kConditionsNotes{0, 0, 0, 0, 0, 0, 0, 7, 0, 7};
 constexpr std::array kLockTypes{
     LockType{"pthread_mutex_t", "__wrap_pthread_mutex_init", {0, 0, 0, 0, ~0x13U}},
     LockType{"pthread_rwlock_t", "__wrap_pthread_rwlock_init", {0, 0, 0, 0, 0, 0, 0, kAll}},
