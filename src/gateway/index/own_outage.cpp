@@ -22,7 +22,14 @@ void OwnOutage::review(const Fleet& fleet, bool behind) {
   const bool misses_most = fleet.silent() > up;
   if (hears_nobody || (misses_most && !lost_contact_)) most_up_ = up;
   // Most of the fleet may really be gone, so the doubt lasts only while more keep coming back.
-  const bool regaining = lost_contact_ && up > most_up_;
+  // After a short cut, some fall silent only once the rest are back, so `up` may never rise.
+  const auto is_coming_back = [&](const auto& entry) {
+    const Recorder& recorder = entry.second;
+    return !recorder.up() && !recorder.failing && !recorder.fenced &&
+           now - recorder.last_heard < kStall && now - recorder.last_up < kLongestListing;
+  };
+  const bool regaining =
+      lost_contact_ && (up > most_up_ || std::ranges::any_of(fleet.all(), is_coming_back));
   most_up_ = std::max(most_up_, up);
   if (behind || has_stalled() || hears_nobody || regaining)
     until_ = now + kSettle + fleet.heartbeat() - kHeartbeat;
