@@ -213,3 +213,21 @@ The first 10 s are decided by saving, which takes 3 s for a tenth of the presses
 
 **The answers.** The 99% fell from 3.5 s to 2.9, and the burst's median from 2.3 to 1.9. The machines differ from the last run's, so only [the alternating run](tracing-a-press.md#five-changes-each-by-itself) says what a change gains by itself.
 Ordinary presses now find their mark in 0.26 s at 99%, and the burst's in 0.93. The last were the burst's, which wait for a core, and the first ten seconds', which wait to be saved.
+
+### The hard cases on 500
+
+One run of `limits.toml --scale 0.5` followed on the same machines, with 3,207 presses. Every re-run was exact, and no mark was lost. **It failed Tick, Recovers and Honest shedding.**
+
+| s: median; 99% | The must, at 99% | F8-to-rerun | Saved |
+|---|--:|--:|--:|
+| Quiet: heavy rooms | 5.0 | 5.4; **18.1** | 0.09; 0.90 |
+| Rooms that drift | 2.9 | 2.3; **8.1** | 0.05; 0.33 |
+| Reference rooms | 2.9 | 1.5; **4.9** | 0.05; 0.57 |
+| Ten times the presses | 20 | 6.1; **22.8** | 0.08; 0.92 |
+| The spike, and its last | 30, and 3 to save | 11.5; 26.8; **65** | 0.20; 2.5; **5.7** |
+| A new build | 3 to save | 2.4; 6.7 | 1.1; **5.5** |
+| A third of the recorders down | 3 to save | 4.4; **20.2** | 0.13; **5.8**, and one never |
+
+**Honest shedding is new, and not traced.** Of 602,256 screenshots that were said to be stored, the audit did not list 866. They were on two machines, 564 and 302, where a session has about 300.
+So whole sessions were probably missed. The audit asks once, and counts a failed `clients --list` as an empty one, so this does not tell a loss from a refusal.
+The same workload held this gate on 100 machines, before the index was on disk and sessions were paged. Next: have the audit keep the command's error, and crash recorders that have paged sessions with screenshots.

@@ -61,3 +61,8 @@ The same command, just before 1511dc53. Some of the fall is [cheaper connections
 A simulated second of 1,000 machines takes 0.6 to 2 s of a busy core. The profile is flat, and mostly cache misses: no function has over 6%.
 `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` saves a fifth. It has 200 rooms in place of 4,000, and takes the others' 500 packets a second out of each queue.
 It charges no server for its own processor time, so it cannot show a loop that lags. Commands run on a machine with no limit.
+
+## Varying every wait
+
+Most timers are plain constants, so `--timers` now stretches or shortens each sleep and timeout of a process, while its clock stays true. Within a factor of 1.5, 60 seeds passed, and CI uses that.
+Within a factor of three, 2 of 40 failed, both on a promise of time and neither on safety: a release took 2.1 s, and a look-up gave up as too slow.
