@@ -74,3 +74,8 @@ A listing now reads and writes each mark. Its profile is flat: a third is SQLite
 - History repair keeps a job for each session of a lost recorder, and the list of diverged builds an entry for each diverged mark.
 - **A restart costs more with many groups.** With 200,000 marks on 999 recorders, placed by chance, nearly every session is a group. Three restarts took 5.3, 5.6 and 5.2 s, which misses the must.
   Recorders in such a fleet wait up to 5 s between calls to a gateway that was down. Assessing groups only once they have resumed cut the processor time from 4.6 s to 2.6. A million on so many were not tried.
+
+## A copy after the gateway's own outage
+
+With all of this in, `Overload.AGatewayThatWasCutOffCopiesNothing` ordered one copy, 9.5 s after a cut of 6 s. Thirteen recorders had fallen silent only once the rest were back, and twelve of them had just been heard again.
+The gateway doubted its view only while the number that were up rose above its peak. It now also does so while any is heard but not yet up, for at most 40 s. Which change had brought this on was not bisected.

@@ -15,3 +15,5 @@ Kind: wrong answers. State: fixed.
 A function that sets a lock up now calls another function than in 0.3.0. If a thread waits in it, as in `main`, a new build plays from step 0 on such a mark. Build the patch with 0.3.0 if the session's start is gone.
 
 **Test.** `tests/e2e/servers/test_other_libc.py::test_locks_that_libc_set_up_as_in_0_3_0_differ_only_by_their_state`, seen to fail without the fix.
+
+The excuse first named byte 32 for the flags of Debian's deb12u15, which keeps them at byte 28. The test failed once it ran with that libc.
