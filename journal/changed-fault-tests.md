@@ -190,3 +190,6 @@ Those that are listed neither here nor above only gained cases or assertions, or
 | `test_pods.py`, `test_links.py` | They skip the optional secret for sign-in, and `node_modules` | As strict. Both are new, and `test_studio.py` makes that secret |
 | `NewerFormat.OfALogCheckpointOrBuild`, the test of prefixes, the mutant `rule-10-evict` | A log of version 5, the index's own look-up, and moved code | As strict |
 | `bench/patch_loop/run` | A proof shares its mark's cache, where each had a new one | **Looser as a timing.** A repeated proof, and that on workers, meet a cache that has seen the fix. The verdict is demanded as before |
+
+`test_marks_that_only_two_stores_have_work_with_every_command` no longer demands that its re-run asks the bucket. A holder may read from either store, and keeps what it read for 10 s, so that held only by luck.
+The test still deletes every hot byte first. No second reader has checked this.
