@@ -69,3 +69,8 @@ One run of `fleet.toml` at 7bb882db, with others' changes too. Its hosts were ca
 
 The one slow press at a fault showed a fault of our own making. Its replacement was judged late after 150 ms too, and so was the next, until the room was sending to four at once.
 A replacement now has three times as long. That was not timed. The first was on a slow machine and the others lacked the room's map, so the next step is to keep a second spare that has it.
+
+## Later presses are slower
+
+**The question.** On 500 machines at 2361c78f, the 90% of saving rose from about 80 ms to 150 after the 170th second, in rooms that were pressed seldom as in busy ones, and stayed there. So Recovers did not fail by chance alone.
+Is that the faults' doing, or the run's age, and what do the holders wait for? It needs real disks and 4 GB of memory, so 100 machines run `fleet.toml` without its faults, with three times the presses, and time every sync.
