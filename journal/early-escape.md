@@ -24,7 +24,7 @@ In every room, an escaped step's marks are now cleared without being listed. At 
 
 ## The runs
 
-Each is `bench/servers/run openarena` on a shared 32-core machine. What marks add is the room's own estimate, from its looks. [The manual](../docs/performance.md#dedicated-servers) has the last.
+Each is `bench/servers/run openarena` on a shared 32-core machine. What marks add is the room's own estimate, from its looks. [The page of earlier figures](earlier-figures.md#dedicated-servers-in-020) has the last.
 
 | Code | Load | Steps | Over 2 ms | The worst, ms | The change of map, ms |
 |---|--:|--:|--:|--:|--:|

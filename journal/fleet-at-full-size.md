@@ -145,7 +145,7 @@ The first 10 s are decided by saving, which takes 3 s for a tenth of the presses
 **The question.** [100 machines](tracing-a-press.md#before-the-full-size) now meet the musts for F8-to-rerun. Do 1,000, with the index on disk and recorders that page? And what does `limits.toml` do at that size, where it has never run?
 
 1,000 were refused a third time. This is one run of 2361c78f on 500, where G was 0.64 s, and 159 patches were confirmed beside the presses. The limit is about 0.3 s at the median and 0.8 s at 99%.
-[The manual](../docs/performance.md#the-fleet) has it beside the musts. **It failed three gates.**
+[The page of earlier figures](earlier-figures.md#the-fleet-on-the-way-to-040) has it beside the musts. **It failed three gates.**
 
 - Tick: nine machines had a step priced over 1.5 ms. Each that was read was a single scan of 8 to 41 MB, long after its room's start. The p99.9 was 778 µs.
 - Recovers: acknowledgements had a p99 of 155 ms before the faults, and 276 after.

@@ -117,7 +117,7 @@ The price is that a large fleet's dead worker stays listed for up to 7 s, where 
 
 On one-core machines a packet costs far more, and the earlier run's presses may have been slow for other reasons. So the second question is asked again, of 1,000 machines if there are so many: are the gateways now idle enough, and is the p99 back?
 
-Again there were only 500. [The manual](../docs/performance.md#the-fleet) has that run, of 5cfa828a. Every gate held, the gateways were 60% idle where they had been 12%, and the p99 fell from 7.3 s to 4.75.
+Again there were only 500. [The page of earlier figures](earlier-figures.md#the-fleet-of-010-and-020) has that run, of 5cfa828a. Every gate held, the gateways were 60% idle where they had been 12%, and the p99 fell from 7.3 s to 4.75.
 One gateway's log had 37 silent recorders, which are as many as the workload's faults. But the hosts also took less, 1% at the median for 3, so we cannot say how much of the gain is ours.
 
 We also guessed that the older marks were still being verified during the run, since each opens new connections. A change that paces them was written. But the one worker whose log we read had finished 90 s before the start, so it was dropped.

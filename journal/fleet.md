@@ -165,7 +165,7 @@ The game's own time is 0.64 s, so what tickrec adds to a median press fell from 
 ## 1,000 machines
 
 At a95e6c1 no press could be re-run there: [the gateways collapsed](overload.md). At f5045b1, with [look-ups on the recorders](directory.md), all were,
-and [Performance](../docs/performance.md#the-fleet) has the figures. Finding a mark took 72 ms at the median, which is what the simulation had said. Of the 183
+and [the page of earlier figures](earlier-figures.md#the-fleet) has the figures. Finding a mark took 72 ms at the median, which is what the simulation had said. Of the 183
 answered presses that took over 3 s, 109 were in the burst, 49 in the first 10 s, 16 at a fault and 9 ordinary. We had expected the start to lead. At 100
 machines the burst is 50 presses, and hides in the p99.
 

@@ -17,7 +17,7 @@ Only the last was built.
 | Larger cards, by rewriting the marks in memory | A lone write has up to 5 KiB hashed, where it had 1 or 2 |
 
 The table now stays within 1 MiB, and a step looks only at the blocks that it wrote. The two were measured together: a 2,000 MB world that writes 16 kB had 660 µs added at the median, and has 155.
-So the cost has a bound, and does not strictly follow the writes. [Performance](../docs/performance.md#large-worlds-and-fast-rooms) has more sizes.
+So the cost has a bound, and does not strictly follow the writes. [The page of earlier figures](earlier-figures.md#large-worlds-and-fast-rooms-in-020) has more sizes.
 
 ## The first world
 

@@ -40,7 +40,7 @@ shared-host virtual machine that ran nothing else. The small run had flattered i
 The other gates held. The first run started 152 rooms in all, and the others 161.
 Those runs alternated with 33aa6af, near release 0.1.0, whose F8-to-rerun was 1.11, 0.93 and 5.32 s at p99, with 1, 1 and 266
 steps over 2 ms. In its third run the processors waited 173 s for their host, against 9 and 2 in the others.
-[Performance](../docs/performance.md#the-reference-run) has the current comparison.
+[Performance](../docs/performance.md#the-reference-room) has the current comparison.
 
 ## Choices
 

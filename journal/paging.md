@@ -30,7 +30,7 @@ No part tracks what has changed: the pager takes a snapshot, and compares digest
 
 ## What it gained
 
-`paging-bench`, with 116,000 sessions, 928,000 holds, and 100 live rooms. [The page of figures](../docs/performance.md#a-larger-studio) has the method.
+`paging-bench`, with 116,000 sessions, 928,000 holds, and 100 live rooms. [The page of figures](../docs/performance.md#years-of-data) has the method.
 
 | On a computer with a load of 30 to 90 | Restart, s | Memory, MB |
 |---|--:|--:|

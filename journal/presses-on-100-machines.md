@@ -38,7 +38,7 @@ These runs do not answer the second question, since each had many changes.
 
 Do [the changes to recording](what-recording-came-to-cost.md) and [to placement](fleet-with-placed-reruns.md) bring the costs back? One computer did not show most of the rise, so it cannot say.
 
-Mostly. One more run, of a8a6b5c4 on 100 other machines, kept every gate, and [the manual](../docs/performance.md#heavy-rooms) has it. Against ff0cc037's column above:
+Mostly. One more run, of a8a6b5c4 on 100 other machines, kept every gate, and [the page of earlier figures](earlier-figures.md#heavy-rooms-of-020) has it. Against ff0cc037's column above:
 
 - The median press is a fifth to a half quicker in each kind of room. The p99 is hardly better, and the worst of the sweeps' ten presses took 12.5 s, against 9.5.
 - Acknowledgements take less than half as long at p99, and the tick thread no longer sleeps.

@@ -82,7 +82,7 @@ For ff0cc037, each run tried one build, and **a command was cut off after 30 s.*
 The cores waited 42 s for their host in the first run of e3dcb4ec, and under 0.1 s in the other five.
 
 **G is too high for Ashfall and Brawl.** It was measured while 18 rooms were recorded at full speed. The harmless patches then played the same steps in 0.7 and 3.2 s.
-[The targets are judged](../docs/performance.md#patches) by those lower figures.
+[The targets are judged](earlier-figures.md#030-against-020) by those lower figures.
 
 ### Where the time goes
 

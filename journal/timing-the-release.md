@@ -1,6 +1,6 @@
 # Timing 0.2.0 against ff0cc037
 
-b266157f took turns with ff0cc037, three runs each, on a 32-core AMD EPYC virtual machine. [The manual](../docs/performance.md) has the worst figures. Runs are in order here.
+b266157f took turns with ff0cc037, three runs each, on a 32-core AMD EPYC virtual machine. [The page of earlier figures](earlier-figures.md#heavy-rooms-of-020) has the worst figures. Runs are in order here.
 
 **The benchmarks shared the machine.** `capture-bench` and `bench/rooms/run` had 14 cores. The patch loop, `find` and `brawl.toml` took turns on the other 18. Edits were timed alone.
 The cores waited 185, 7 and 26 s for their host in b266157f's runs, and about 1 s in each of ff0cc037's. The patch loop of b266157f also had 18 cases, for ff0cc037's six.
@@ -50,6 +50,6 @@ With 10 recorded rooms, 0.01, 1.32 and 2.24% of steps were late, where 0.2% is a
 
 ## The reference run
 
-[That run](../docs/performance.md#the-reference-run) is of 5cfa828a, alone on another such machine. ff0cc037 ran only once. The cores waited 2 to 5 s for their host in each run.
+[That run](earlier-figures.md#the-reference-run-of-020) is of 5cfa828a, alone on another such machine. ff0cc037 ran only once. The cores waited 2 to 5 s for their host in each run.
 Three costs rose: recording's processor time by about 40%, bytes written by a fifth, and the median added to a step from 35 µs to between 68 and 89.
 [What was traced earlier](what-recording-came-to-cost.md) explains about half of the first.
