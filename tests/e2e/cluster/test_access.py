@@ -49,7 +49,7 @@ ALLOWED = {
         "Bundle": {"server"}, "Attend": {"server"},
         "ListRules": READERS, "ChangeRule": {"engineer", "operator"},
         "ListHooks": {"operator"}, "ChangeHook": {"operator"}, "TestHook": {"operator"},
-        "RenewToken": set()},
+        "ListQuotas": READERS, "SetQuota": {"operator"}, "RenewToken": set()},
     "worker": {"Query": READERS, "Probe": READERS, "StillWaiting": READERS, "Verify": {"server"}},
 }
 
