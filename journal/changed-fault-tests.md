@@ -193,3 +193,10 @@ Those that are listed neither here nor above only gained cases or assertions, or
 
 `test_marks_that_only_two_stores_have_work_with_every_command` no longer demands that its re-run asks the bucket. A holder may read from either store, and keeps what it read for 10 s, so that held only by luck.
 The test still deletes every hot byte first. No second reader has checked this.
+
+## The progress of a young room's press
+
+`test_a_young_large_rooms_press_shows_its_progress` started rooms until one's press at step 1 came while its first base was being packed. A world of 64 MB is now packed in about 70 ms, so a quick machine never gave it that, and it gave up.
+The product was right: a press that does not wait for a base shows nothing.
+Now the first uplink's packing thread is stalled, and that uplink is killed after the press. The next finds a press and no base, on any machine. Every figure must lie between 0 and 90, as the first had to, and one must reach 49.
+`MarksProgress.RisesWhileAYoungRoomsWorldIsPackedAndSent` is new, and has each stage in simulated time.

@@ -1,5 +1,6 @@
 #include <csignal>
 
+#include "format/checkpoint.hpp"
 #include "uplink/test_rig.hpp"
 
 namespace tickrec::uplink {
@@ -51,6 +52,31 @@ TEST_F(Marks, OnlyAPressThatWaitsForABaseHurriesIt) {
 
   EXPECT_EQ(answer_to(press()).outcome, Outcome::kSaved);
   EXPECT_EQ(room.bases_hurried, 1);
+}
+
+TEST(MarksProgress, RisesWhileAYoungRoomsWorldIsPackedAndSent) {
+  TestRig rig(1, 1'000'000);
+  std::vector<int> shown;
+  rig.room.on_saving = [&](uint8_t percent) { shown.push_back(percent); };
+  rig.room.own_objects = 16;
+  rig.room.grown_bytes = 32 * format::kChunkBytes;
+  rig.room.packing_time = 3s;
+  for (int i = 0; i < 3; ++i) rig.universe.wires.costs[fmt::format("r{}", i)].byte = 200ns;
+  rig.start_all(3);
+  rig.play(1s);
+  EXPECT_THAT(shown, testing::Each(0));
+
+  const MarkId mark = rig.press();
+  rig.play(1s);
+  EXPECT_THAT(shown.back(), testing::AllOf(testing::Gt(0), testing::Lt(49)));
+  for (int steps = 0; steps < 600 && !rig.answers.contains(mark); ++steps) rig.play(100ms);
+  rig.expect_saved(mark);
+  rig.play(1s);
+  EXPECT_EQ(shown.back(), 0);
+  std::erase(shown, 0);
+  EXPECT_TRUE(std::ranges::is_sorted(shown)) << testing::PrintToString(shown);
+  EXPECT_THAT(shown, testing::Contains(testing::AllOf(testing::Gt(55), testing::Lt(90))));
+  EXPECT_THAT(shown, testing::Each(testing::Le(99)));
 }
 
 TEST_F(Marks, TheRoomKeepsItsFirstWorldUntilABaseIsInTheSpool) {

@@ -101,6 +101,9 @@ class FakeRoom::Feed : public shared_memory::RoomFeed {
     base_wanted_.notify();
   }
   void hurry_base() override { ++room_.bases_hurried; }
+  void show_saving(uint8_t percent) override {
+    if (room_.on_saving) room_.on_saving(percent);
+  }
 
   std::string intake_address() const override { return ""; }
   void set_intake_address(std::string_view /*address*/) override {}

@@ -70,6 +70,7 @@ class FakeRoom {
   const std::map<MarkId, shared_memory::Press>& unanswered() const { return unanswered_; }
   size_t checkpoints_packed = 0;  // Or being packed.
   size_t bases_hurried = 0;
+  std::function<void(uint8_t percent)> on_saving;  // Optional.
   uint32_t step_cpu_us = 0;
   // Each checkpoint has so many objects of `checkpoint_bytes`. With several, the room tells what
   // has changed between two, so that its marks can have split points.
