@@ -34,3 +34,24 @@ each doubt on real programs.
 | `UFFDIO_WRITEPROTECT` can fail with `EAGAIN` | Only with the events of a non-cooperative process, which are not asked for | Agrees, by reading |
 | `PAGEMAP_SCAN` stops at `walk_end` | It goes on from there, 40 runs at a time | Agrees, by reading |
 | Splitting or moving a huge page could lose a page's protection | An unprotected page counts as written, so that costs a hash and hides nothing | Agrees, by reading |
+
+## OpenMP and oneTBB
+
+The stand-ins in `src/game/server/loops` were read beside OpenMP 5.0's pages on a region's number of threads and on `threadprivate`, and oneTBB's on `task_group_context`, nested cancellation and `this_task_arena`.
+Schedules, reductions and partitioners were read against GCC's calls and the headers of 2021.8. Each fix has a case that the real library runs too, except the first, which it would pass.
+
+| The manual says | The code | Result |
+|---|---|---|
+| A region that asks for more threads than there are is the implementation's matter | `num_threads(40)` got 16. Code that indexes 40 shares by its number did 16 of them, with no message | Fixed: the room ends, if the region asked for its number but neither for its size nor for a loop's chunks |
+| Cancelling a context cancels all that are bound below it | Inner algorithms ran to their ends | Fixed. An isolated context still runs |
+| Any task may cancel a context | From an inner algorithm, a job wrote the flag that the other jobs were reading, so a correct program could diverge | Fixed: it is put off until the loop ends, as a job's own was |
+| An exception comes out of the algorithm that its task belongs to | A feeder's task that ran within an inner algorithm threw from that one | Fixed |
+| No two threads in an arena have one index at once | Jobs that entered a smaller arena, and all of an OpenMP region's, shared indexes | Fixed: they take turns |
+| The same | Two of the server's own threads in one arena both have index 0, and one can be interrupted in a loop that runs on one core | Left |
+| A `threadprivate` variable has a copy for each thread, which lasts between regions | Each lane has one, which lasts. Two threads that start regions share the lanes | Left, and documented. A set for each thread would grow every world |
+| Cancellation reaches running tasks at some time | Other jobs learn of it only after the loop | Left, and documented: any sooner would depend on their speeds |
+| A dynamic or guided schedule may give any chunk to any thread, in rising order if it is monotonic | Chunks are dealt out in turn | Agrees |
+| A reduction's order is unspecified | The jobs' order | Agrees |
+| A region within an active one has one thread, unless more levels are allowed | Always one, and `omp_get_max_active_levels` says so | Agrees |
+| An exception must not leave a region | The room ends, with its text | Agrees |
+| A partitioner may split further when a task is stolen | None is | Agrees |

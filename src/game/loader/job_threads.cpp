@@ -15,6 +15,16 @@ namespace {
 // As much as the crash report's handler needs, several times over.
 constexpr size_t kSignalStackBytes = 256 << 10;
 
+// 30 to 100 µs, by the processor. Waking a sleeper takes as long, and rounds follow each other
+// sooner than that.
+constexpr int kPausesBeforeSleep = 2000;
+
+void wait_for_change(const std::atomic<uint32_t>& word, uint32_t seen, bool spins) {
+  for (int pauses = 0; spins && pauses < kPausesBeforeSleep && word == seen; ++pauses)
+    __builtin_ia32_pause();
+  word.wait(seen);
+}
+
 std::atomic<std::vector<std::jthread>*> busy_helpers = nullptr;
 pthread_t loops_thread;  // While they are busy.
 thread_local std::atomic<bool> is_waiting = false;
@@ -63,6 +73,11 @@ class JobThreads final : public JobScheduler {
 
   void wait_for_turn(uint32_t lane) override { wait_until_done(up_to(lane - 1)); }
 
+  // Only a server's loops have rounds. More threads than are given unasked may lack cores.
+  void note_callers_stack(const ingame::CallersStack& /*stack*/) override {
+    spins_ = helpers_wanted_ < ingame::kMostJobThreadsUnasked;
+  }
+
  private:
   using Lanes = uint32_t;  // A bit for each, from lane 1.
 
@@ -91,7 +106,7 @@ class JobThreads final : public JobScheduler {
     sigaltstack(&stack, nullptr);
     for (uint32_t heard = calls_; !is_ending_; heard = calls_) {
       work();
-      calls_.wait(heard);
+      wait_for_change(calls_, heard, spins_);
     }
     stack.ss_flags = SS_DISABLE;
     sigaltstack(&stack, nullptr);
@@ -111,11 +126,13 @@ class JobThreads final : public JobScheduler {
 
   void wait_until_done(Lanes lanes) const {
     is_waiting = true;
-    for (Lanes done = done_; (done & lanes) != lanes; done = done_) done_.wait(done);
+    for (Lanes done = done_; (done & lanes) != lanes; done = done_)
+      wait_for_change(done_, done, spins_);
     is_waiting = false;
   }
 
   size_t helpers_wanted_;
+  std::atomic<bool> spins_ = false;
   Enter enter_ = nullptr;
   std::atomic<Lanes> unclaimed_ = 0;
   std::atomic<Lanes> done_ = 0;

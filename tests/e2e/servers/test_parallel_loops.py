@@ -44,6 +44,41 @@ def test_tbb_does_what_libtbbs_does(servers, compiler, level):
     assert "slots 8 1\n" in servers.record(program, "slots").stdout
 
 
+def test_tbb_has_more_jobs_than_a_small_machine_has_cores_and_keeps_their_slots_apart(servers):
+    run("gcc", "-shared", "-fPIC", "-xc", "-", "-o", servers.folder / "two_cores.so",
+        env=servers.env, input="""
+            #include <unistd.h>
+            long __sysconf(int name);
+            long sysconf(int name) { return name == _SC_NPROCESSORS_ONLN ? 2 : __sysconf(name); }
+        """)
+    program = servers.build("tbb_calls.cpp", "-O2", "-ltbb")
+    servers.env["LD_PRELOAD"] = str(servers.folder / "two_cores.so")
+    expect_exact_on_any_threads(servers, program)
+    assert faults(servers, program) == {}
+    assert "jobs 8 on 2 cores\n" in servers.record(program, "slots").stdout
+
+
+def test_a_region_that_counts_on_more_threads_than_it_can_have_ends_the_room(servers):
+    program = servers.build_text("shares.c", """
+        #include <omp.h>
+        #include <stdio.h>
+        int done[40];
+        int main(void) {
+          #pragma omp parallel for num_threads(40)
+          for (int i = 0; i < 40; ++i) ++done[i];
+          omp_set_num_threads(40);
+          #pragma omp parallel for schedule(dynamic)
+          for (int i = 0; i < 40; ++i) done[i] += omp_get_thread_num() < 40;
+          printf("shared out %d\\n", done[39]), fflush(stdout);
+          #pragma omp parallel
+          ++done[omp_get_thread_num()];
+          printf("by number %d\\n", done[39]);
+        }""", "-fopenmp")
+    done = servers.tickrec("record", "--off", "--", program, code=None, input="")
+    assert done.stdout == "shared out 2\n"
+    assert "asked for 40 threads and got 16" in done.stderr
+
+
 @each_kind
 def test_jobs_may_use_descriptors_and_locks_that_an_interrupted_thread_has(servers, kind):
     program = build_cases(servers, kind)

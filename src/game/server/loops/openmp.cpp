@@ -44,6 +44,8 @@ struct ImplicitTask {
   uint32_t wanted_size = 0;  // Of regions that it starts. 0 if the program has not said.
   int level = 0;
   bool is_in_parallel = false;
+  bool has_asked_number = false;
+  bool follows_size = false;  // It has asked how many members there are, or been dealt its work.
   Loop loop;
 };
 constinit thread_local ImplicitTask task;
@@ -59,7 +61,9 @@ uint32_t default_size() {
   return size = asked > 0 ? std::min<uint32_t>(asked, kMostMembers) : usual_team_size();
 }
 
-uint32_t wanted_size() { return task.wanted_size != 0 ? task.wanted_size : default_size(); }
+uint32_t wanted_size() {
+  return task.wanted_size != 0 ? std::min(task.wanted_size, kMostMembers) : default_size();
+}
 
 // A guided loop has few chunks, so that cheap iterations do not each cost a call.
 void begin_loop(Loop loop, Schedule schedule) {
@@ -74,6 +78,7 @@ template <typename Index>
 bool next_chunk(Index* start, Index* end) {
   ImplicitTask& own = task;
   Loop& loop = own.loop;
+  own.follows_size = true;
   if (loop.iterations == 0 || loop.next_chunk > (loop.iterations - 1) / loop.chunk) return false;
   const uint64_t first = loop.next_chunk * loop.chunk;
   loop.next_chunk += own.size;
@@ -94,6 +99,16 @@ unsigned next_section() {
   return next_chunk(&section, &end) ? section : 0;
 }
 
+// Code that goes by its number alone counts on having as many members as it asked for. The shares
+// of those that it lacks would not be done.
+void require_all_shares(uint32_t asked_size) {
+  if (task.size >= asked_size || !task.has_asked_number || task.follows_size) return;
+  fail_call(
+      "an OpenMP region asked for %u threads and got %u. It must share its work out by "
+      "omp_get_num_threads()",
+      asked_size, task.size);
+}
+
 // `size` is 0 if no clause gives it.
 void run_region(void (*body)(void*), void* data, unsigned size, const Loop& loop = {},
                 Schedule schedule = Schedule::kDynamic) {
@@ -102,8 +117,12 @@ void run_region(void (*body)(void*), void* data, unsigned size, const Loop& loop
     void* data;
     ImplicitTask first;
     Schedule schedule;
-  } region{body, data, task, schedule};
+    uint32_t asked_size;  // 0 if the program has not said, or libgomp would give it one too.
+  } region{body, data, task, schedule, 0};
+  if (!task.is_in_parallel)
+    region.asked_size = size != 0 || task.level > 0 ? size : task.wanted_size;
   ImplicitTask& first = region.first;
+  first.has_asked_number = first.follows_size = false;
   first.wanted_size = wanted_size();
   first.size = can_start_team() ? std::min(size != 0 ? size : first.wanted_size, kMostMembers) : 1;
   first.is_in_parallel |= first.size > 1;
@@ -115,6 +134,7 @@ void run_region(void (*body)(void*), void* data, unsigned size, const Loop& loop
     task.number = member;
     begin_loop(region.first.loop, region.schedule);
     region.body(region.data);
+    if (member == 0) require_all_shares(region.asked_size);
     task = outer;
   };
   first.size > 1 ? run_team(first.size, work, &region) : work(&region, 0);
@@ -253,12 +273,19 @@ OPENMP int omp_test_lock(uint32_t* lock) {
 
 // ---- Settings and questions ----
 
-OPENMP int omp_get_thread_num() { return static_cast<int>(task.number); }
-OPENMP int omp_get_num_threads() { return static_cast<int>(task.size); }
-OPENMP int omp_get_max_threads() { return static_cast<int>(wanted_size()); }
-OPENMP void omp_set_num_threads(int size) {
-  task.wanted_size = std::clamp<int>(size, 1, kMostMembers);
+OPENMP int omp_get_thread_num() {
+  task.has_asked_number = true;
+  return static_cast<int>(task.number);
 }
+OPENMP int omp_get_num_threads() {
+  task.follows_size = true;
+  return static_cast<int>(task.size);
+}
+OPENMP int omp_get_max_threads() {
+  task.wanted_size = std::min(task.wanted_size, kMostMembers);  // It now counts on no more.
+  return static_cast<int>(wanted_size());
+}
+OPENMP void omp_set_num_threads(int size) { task.wanted_size = std::max(size, 1); }
 OPENMP int omp_get_num_procs() { return static_cast<int>(usual_team_size()); }
 OPENMP int omp_get_thread_limit() { return kMostMembers; }
 OPENMP int omp_in_parallel() { return task.is_in_parallel ? 1 : 0; }

@@ -3,8 +3,8 @@
 //
 // A task of parallel_for spawns half of its range, and halves the rest until it is small. So each
 // spawn adds a member to the team, one level in each round, until the team is full. No task is ever
-// stolen. The other algorithms' tasks act on whether their siblings have finished, so they all run
-// on the calling thread.
+// stolen: a team has more members than cores, and a free core takes the next. The other algorithms'
+// tasks act on whether their siblings have finished, so they all run on the calling thread.
 #include <cxxabi.h>
 
 #include <algorithm>
@@ -25,10 +25,13 @@ namespace tickrec::ingame::tbb {
 namespace {
 
 constexpr size_t kCacheLineBytes = 128;
+// More even out the work better, but each doubling costs a round: journal/parallel-loops.md.
+constexpr uint32_t kMembersForEachCore = 4;
 
 // One thread's or one member's part in an algorithm.
 struct Worker {
   Context* context = nullptr;  // The algorithm's.
+  Worker* outer = nullptr;     // Whose task started the algorithm.
   Context* running = nullptr;
   std::exception_ptr exception;
   // The rest is for a member of a team.
@@ -39,6 +42,7 @@ struct Worker {
   uint32_t level = 0;  // How often the team has doubled.
   // Others learn of it only once the loop has ended, since any sooner would depend on their speed.
   bool has_cancelled = false;
+  bool has_ended = false;
 
   uint32_t next_member() const { return number + (1U << level); }
   bool adds_members() const { return team != nullptr && next_member() < team_size; }
@@ -64,6 +68,9 @@ class InPlace {
 };
 
 GlobalControl* global_controls = nullptr;
+// Members that share a slot must take turns once they use it. Such a program then has no more
+// members than slots.
+bool uses_slots = false;
 
 // Two members count their tasks' ends in each of these, and whichever is last frees it. So they are
 // kept out of the world. There is one for each member that another has added.
@@ -90,22 +97,35 @@ Context& actual(Context& context) {
   return context.state == Context::kProxy ? *context.actual : context;
 }
 
-// Null unless this is a member, and that is its team's.
-Worker* member_with(const Context& context) {
-  Worker* const worker = place.worker;
-  return worker != nullptr && worker->team != nullptr && worker->context == &context ? worker
-                                                                                     : nullptr;
+// Null unless this code runs within that context's algorithm, however deep.
+Worker* worker_with(const Context& context) {
+  Worker* worker = place.worker;
+  while (worker != nullptr && worker->context != &context) worker = worker->outer;
+  return worker;
 }
 
+Worker* own_member() {
+  Worker* worker = place.worker;
+  while (worker != nullptr && worker->team == nullptr) worker = worker->outer;
+  return worker;
+}
+
+bool is_bound(Context& context) { return (actual(context).traits & Context::kBound) != 0; }
+
+// A member looks no further out than its own loop, since another may be cancelling what is there.
 bool is_cancelled(Context& context) {
-  const Worker* const member = member_with(context);
-  return actual(context).is_cancelled != 0 || (member != nullptr && member->has_cancelled);
+  for (const Worker* worker = worker_with(context); worker != nullptr; worker = worker->outer) {
+    if (worker->has_cancelled || actual(*worker->context).is_cancelled != 0) return true;
+    if (worker->team != nullptr || !is_bound(*worker->context)) break;
+  }
+  return actual(context).is_cancelled != 0;
 }
 
 bool cancel(Context& context) {
   take_turn();
-  Worker* const member = member_with(context);
-  if (member == nullptr) return std::exchange(actual(context).is_cancelled, 1) == 0;
+  Worker* const member = own_member();
+  if (member == nullptr || member->context != &context)
+    return std::exchange(actual(context).is_cancelled, 1) == 0;
   member->has_cancelled = true;
   return !std::exchange(is_team_cancelled, true);
 }
@@ -128,7 +148,10 @@ void run_next(Worker& worker) {
       throw;
     } catch (...) {
       cancel(*data.context);
-      if (!worker.exception) worker.exception = std::current_exception();
+      // A feeder's task may run within another algorithm than its own.
+      Worker* const own = worker_with(*data.context);
+      std::exception_ptr& kept = (own != nullptr ? *own : worker).exception;
+      if (!kept) kept = std::current_exception();
     }
   }
   // The member that frees a joint has made more calls than the other.
@@ -142,18 +165,22 @@ std::exception_ptr work_as_team(Task& root, Context& context, uint32_t size) {
     uint32_t concurrency;
   } team{.concurrency = concurrency_of(nullptr)};
   for (uint32_t number = 0; number < size; ++number) {
-    team.workers[number] = {
-        .context = &context, .team = team.workers.data(), .team_size = size, .number = number};
+    team.workers[number] = {.context = &context,
+                            .outer = place.worker,
+                            .team = team.workers.data(),
+                            .team_size = size,
+                            .number = number};
   }
   team.workers[0].first = &root;
   is_team_cancelled = false;
   const auto member = [](void* shared, uint32_t number) {
     Team& team = *static_cast<Team*>(shared);
     Worker& worker = team.workers[number];
-    const InPlace within({&worker, number, team.concurrency});
+    const InPlace within({&worker, number % team.concurrency, team.concurrency});
     const Task* const callers = waiting;
     push(*worker.first, *worker.context);
     while (waiting != callers) run_next(worker);
+    worker.has_ended = true;
   };
   run_team(1, member, &team);
   if (is_team_cancelled) context.is_cancelled = 1;
@@ -164,7 +191,7 @@ std::exception_ptr work_as_team(Task& root, Context& context, uint32_t size) {
 }
 
 std::exception_ptr work_alone(Task& root, Context& context, const WaitContext& wait) {
-  Worker worker{.context = &context};
+  Worker worker{.context = &context, .outer = place.worker};
   const InPlace within({&worker, place.slot, place.concurrency});
   push(root, context);
   while (wait.references != 0) {
@@ -172,6 +199,29 @@ std::exception_ptr work_alone(Task& root, Context& context, const WaitContext& w
     run_next(worker);
   }
   return worker.exception;
+}
+
+uint32_t team_size() {
+  const uint32_t concurrency = concurrency_of(nullptr);
+  const bool is_free = place.concurrency == 0 && parallelism() >= concurrency;
+  if (is_free && concurrency > 1 && !uses_slots)
+    return std::min(kMembersForEachCore * concurrency, kMostMembers);
+  return std::min<size_t>({concurrency, parallelism(), kMostMembers});
+}
+
+// No two that know their slots may have the same at once. So a job whose slot is not its own
+// number waits until those before it have ended, and not only left a round to wait for a lock.
+void wait_for_slot() {
+  if (!is_in_job() || place.slot + 1 == lane_number()) return;
+  take_turn();
+  uses_slots = true;
+  const Worker* const member = own_member();
+  if (member == nullptr) return;
+  const auto is_at_work = [](const Worker& one) { return one.first != nullptr && !one.has_ended; };
+  while (std::any_of<const Worker*>(member->team, member, is_at_work)) {
+    wait_for_team();
+    take_turn();
+  }
 }
 
 void* aligned(size_t alignment, size_t bytes) {
@@ -192,7 +242,9 @@ void* aligned(size_t alignment, size_t bytes) {
 
 ENTRY("16execute_and_waitERNS0_2d14taskERNS2_18task_group_contextERNS2_12wait_contextES6_",
       void execute_and_wait(Task& root, Context& context, WaitContext& wait, Context& /*waits*/)) {
-  const auto size = std::min<size_t>({concurrency_of(nullptr), parallelism(), kMostMembers});
+  if (place.worker != nullptr && is_bound(context) && is_cancelled(*place.worker->running))
+    actual(context).is_cancelled = 1;
+  const uint32_t size = team_size();
   const bool is_shared = context.name == Context::kParallelFor && size > 1 && can_start_team();
   const std::exception_ptr exception =
       is_shared ? work_as_team(root, context, size) : work_alone(root, context, wait);
@@ -200,8 +252,9 @@ ENTRY("16execute_and_waitERNS0_2d14taskERNS2_18task_group_contextERNS2_12wait_co
 }
 
 ENTRY("5spawnERNS0_2d14taskERNS2_18task_group_contextE", void spawn(Task& task, Context& context)) {
-  Worker* const member = member_with(context);
-  if (member == nullptr || !member->adds_members()) return push(task, context);
+  Worker* const member = place.worker;
+  if (member == nullptr || member->context != &context || !member->adds_members())
+    return push(task, context);
   Worker& worker = *member;
   Worker& added = worker.team[worker.next_member()];
   added.level = ++worker.level;
@@ -218,7 +271,9 @@ ENTRY("5spawnERNS0_2d14taskERNS2_18task_group_contextEt",
 ENTRY("14notify_waitersEm", void notify_waiters(uintptr_t /*wait*/)) {}
 
 ENTRY("14execution_slotEPKNS0_2d114execution_dataE",
-      uint16_t execution_slot(const ExecutionData* /*data*/)) {
+      uint16_t execution_slot(const ExecutionData* data)) {
+  // With no data it is the program that asks, and not a partitioner.
+  if (data == nullptr && own_member() != nullptr) wait_for_slot();
   return place.slot;
 }
 
@@ -260,7 +315,7 @@ ENTRY("15allocate_memoryEm", void* allocate_memory(size_t bytes)) {
 ENTRY("17deallocate_memoryEPv", void deallocate_memory(void* memory)) { std::free(memory); }
 ENTRY("17is_tbbmalloc_usedEv", bool is_tbbmalloc_used()) { return false; }
 
-// ---- Contexts. Cancelling one does not reach the algorithms within it ----
+// ---- Contexts ----
 
 ENTRY("10initializeERNS0_2d118task_group_contextE", void initialize_context(Context& context)) {
   context = {.version = context.version, .traits = context.traits, .name = context.name};
@@ -294,11 +349,12 @@ ENTRY("15max_concurrencyEPKNS0_2d115task_arena_baseE", int max_concurrency(const
   return static_cast<int>(concurrency_of(arena));
 }
 
-// A member keeps its slot if the arena has that many, so that no two have the same.
+// A job keeps its slot if the arena has that many.
 ENTRY("7executeERNS0_2d115task_arena_baseERNS2_13delegate_baseE",
       void execute_in_arena(Arena& arena, const Delegate& call)) {
   const uint32_t concurrency = concurrency_of(&arena);
   const InPlace within({place.worker, place.slot % concurrency, concurrency});
+  wait_for_slot();
   call.functions[0](&call);
 }
 ENTRY("20isolate_within_arenaERNS0_2d113delegate_baseEl",

@@ -11,6 +11,7 @@ namespace tickrec::ingame::tbb {
 struct Context {
   static constexpr uintptr_t kParallelFor = 1;  // A `name`.
   static constexpr uint8_t kProxy = UINT8_MAX;  // A `state`.
+  static constexpr uint8_t kBound = 4;  // Among its `traits`: it is cancelled with its parent.
 
   uint64_t floating_point_modes;
   uint32_t is_cancelled;

@@ -17,9 +17,11 @@
 #include <functional>
 #include <list>
 #include <mutex>
+#include <numeric>
 #include <set>
 #include <stdexcept>
 #include <string>
+#include <thread>
 #include <vector>
 
 using Range = tbb::blocked_range<int>;
@@ -104,6 +106,49 @@ constexpr auto count = [](const Range& range) {
   std::printf("cancelled %d %d\n", first_to_cancel, hits[1]);
 }
 
+[[gnu::noinline]] void nested_endings() {
+  tbb::parallel_for(0, 1, [](int) {
+    tbb::task::current_context()->cancel_group_execution();
+    tbb::parallel_for(Range(0, 100), count);
+    tbb::task_group_context apart(tbb::task_group_context::isolated);
+    tbb::parallel_for(Range(100, 200), count, apart);
+  });
+  int first_to_cancel = 0;
+  tbb::parallel_for(0, kCount, [&](int) {
+    tbb::task_group_context* const outer = tbb::task::current_context();
+    tbb::parallel_for(0, 1, [&](int) {
+      if (!outer->cancel_group_execution()) return;
+      ++first_to_cancel;
+      if (!tbb::is_current_task_group_canceling()) std::printf("goes on\n");
+    });
+  });
+  std::printf("cancelled from within %d\n", first_to_cancel);
+  try {
+    tbb::parallel_for_each(std::list{0}, [](int item, tbb::feeder<int>& feeder) {
+      if (item == 1) throw std::out_of_range("fed");
+      try {
+        tbb::parallel_for(0, 2, [&](int i) { i == 0 ? feeder.add(1) : void(); });
+      } catch (const std::out_of_range&) {
+        std::printf("in the wrong algorithm\n");
+      }
+    });
+  } catch (const std::out_of_range& error) {
+    std::printf("%s\n", error.what());
+  }
+  report("nested");
+}
+
+// No two jobs have one slot at once.
+[[gnu::noinline]] void sums_by_slot() {
+  static std::vector<long> sums(tbb::this_task_arena::max_concurrency() + 2);
+  const auto add = [](int i) { sums.at(tbb::this_task_arena::current_thread_index()) += i; };
+  tbb::parallel_for(0, kCount, add);
+  tbb::task_arena two(2);
+  two.initialize();
+  tbb::parallel_for(0, 100, [&](int i) { two.execute([&] { add(i); }); });
+  std::printf("sums %ld\n", std::accumulate(sums.begin(), sums.end(), 0L));
+}
+
 std::set<int> slots_used() {
   std::mutex mutex;
   std::set<int> slots;
@@ -128,11 +173,24 @@ std::set<int> slots_used() {
   if (prints_slots) std::printf("slots %zu %zu\n", of_eight, of_one);
 }
 
+void count_jobs() {
+  std::mutex mutex;
+  std::set<std::thread::id> ids;
+  tbb::parallel_for(0, kCount, [&](int) {
+    const std::lock_guard lock(mutex);
+    ids.insert(std::this_thread::get_id());
+  });
+  std::printf("jobs %zu on %d cores\n", ids.size(), tbb::this_task_arena::max_concurrency());
+}
+
 int main(int words, char**) {
+  if (words > 1) count_jobs();
   for (int frame = 0; frame < 12; ++frame, tickrec_end_step()) {
     loops();
     other_algorithms();
     endings();
+    nested_endings();
+    if (frame >= 3) sums_by_slot();
     limits(words > 1);
   }
 }
