@@ -18,5 +18,5 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "libcurl4 (>= 7.87), ca-certificates")
 # The libraries are those that tickrec::client links.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS
-  "cmake, g++, gdb, liblz4-dev, libprotobuf-dev, libssl-dev, libzstd-dev")
+  "cmake, g++, gdb, git, liblz4-dev, libprotobuf-dev, libssl-dev, libzstd-dev")
 include(CPack)
