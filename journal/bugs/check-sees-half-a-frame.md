@@ -20,6 +20,6 @@ To put off every step in which the server waits was rejected. A loop that sleeps
 **Cost.** A check on a server that calls `tickrec_end_step` runs twice. A frame that waits several times, or for input, is still seen half done: it looks just like that loop.
 The first such failure still stands if the window or a sweep's piece ends inside that frame, or the frame lasts over 4,096 steps.
 
-**Test.** `tests/e2e/servers/test_hooks.py::test_a_check_sees_whole_frames_and_all_their_packets`, and `test_frames_and_rebases.py` beside it.
+**Test.** `tests/e2e/servers/test_thread_hooks.py::test_a_check_sees_whole_frames_and_all_their_packets`, and `test_frames_and_rebases.py` beside it.
 
 **What is still open.** Expected to fail, in `tests/e2e/servers/test_open_server_issues.py`: `test_half_a_frame_fails_no_check_though_the_window_ends_inside_it`.

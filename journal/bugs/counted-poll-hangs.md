@@ -13,4 +13,4 @@ Kind: hang. State: open.
 2. It let only those threads run that were due in that step. A model tester then showed that a search of 30 million calls which writes nothing looks the same.
    A patch that only shortened it moved the clock, and so "Differs" (long-search-harmless-patch-differs). A wrong verdict is worse than a hang that a sleep or a yield in the loop avoids.
 
-**Test.** Expected to fail: `tests/e2e/servers/test_hooks.py::test_the_thread_that_ends_steps_may_count_its_polls`.
+**Test.** Expected to fail: `tests/e2e/servers/test_thread_hooks.py::test_the_thread_that_ends_steps_may_count_its_polls`.

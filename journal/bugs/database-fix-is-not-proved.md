@@ -7,6 +7,6 @@ Kind: refusal. State: open.
 
 **Cause.** [A mark lacks the database's file](../threads-as-fibres.md#proofs-and-files).
 
-**Fix.** None was tried in this round. Record with the database in memory.
+**Fix.** None was tried. Record with the database in memory.
 
 **Test.** Expected to fail, in `tests/e2e/servers/test_open_server_issues.py`: `test_a_fix_that_saves_otherwise_to_a_database_is_proved`.

@@ -7,6 +7,6 @@ Kind: promise. State: open.
 
 **Cause.** The ledger needs four of five keepers, so that an old disk cannot undo a change. And a gateway waits only so long for an election.
 
-**Fix.** None was tried in this round. The first is [the quorum's price](../changed-fault-tests.md). The refusals are true, and say that nothing was changed.
+**Fix.** None was tried. The first is [the quorum's price](../changed-fault-tests.md). The refusals are true, and say that nothing was changed.
 
 **Test.** Expected to fail: `EarlyMoments.DISABLED_AnEditIsTakenThoughTwoOfSixRecordersFailTogether`, `EarlyMoments.DISABLED_AnEditIsTakenOnceStatusShowsAllUpAfterARestart`.

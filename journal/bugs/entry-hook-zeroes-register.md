@@ -11,4 +11,4 @@ Kind: wrong answers. State: fixed.
 
 **Cost.** A `vzeroupper` for each import and switch of a server.
 
-**Test.** `tests/e2e/servers/test_hooks.py`.
+**Test.** `tests/e2e/servers/test_thread_hooks.py`.

@@ -13,4 +13,4 @@ A second tester found that a letter which `fscanf` had pushed back was waited fo
 
 **Cost.** One small reading every 20 ms while a thread waits. `fscanf`, and opening a pipe to write, still stop the room while they wait.
 
-**Test.** `tests/e2e/servers/test_hooks.py::test_a_thread_that_reads_a_named_pipe_stops_no_other`.
+**Test.** `tests/e2e/servers/test_thread_hooks.py::test_a_thread_that_reads_a_named_pipe_stops_no_other`.

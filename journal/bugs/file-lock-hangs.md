@@ -11,4 +11,4 @@ Kind: hangs. State: fixed.
 
 **Cost.** Each try is a reading. A thread that prints without `flockfile` still gets in while the owner waits.
 
-**Test.** `tests/e2e/servers/test_hooks.py`.
+**Test.** `tests/e2e/servers/test_thread_hooks.py`.

@@ -7,6 +7,6 @@ Kind: promise. State: open.
 
 **Cause.** Keepers hold the whole table in memory, within a part of their budget.
 
-**Fix.** None was tried in this round. The table could be kept on disk.
+**Fix.** None was tried. The table could be kept on disk.
 
 **Test.** Expected to fail: `EarlyMoments.DISABLED_EditsGoOnHoweverManyThereAre`.

@@ -7,6 +7,6 @@ Kind: refusal. State: open.
 
 **Cause.** A leaked block cannot be paired. Background work is measured in calls, so a new call changes how far it gets in a step.
 
-**Fix.** None was tried in this round.
+**Fix.** None was tried.
 
 **Test.** Expected to fail, in `tests/e2e/patch/test_unreached.py`: `test_a_harmless_patch_to_a_game_that_leaks_gets_a_verdict`. Expected to fail, in `tests/e2e/servers/test_open_server_issues.py`: `test_a_harmless_patch_to_background_work_gets_a_verdict`.

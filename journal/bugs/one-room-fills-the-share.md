@@ -7,6 +7,6 @@ Kind: security. State: open.
 
 **Cause.** Limits are on each tester's rate, and there is no quota for a room.
 
-**Fix.** None was tried in this round.
+**Fix.** None was tried.
 
 **Test.** Expected to fail: `EarlyMoments.DISABLED_OneRoomDoesNotFillTheShareOfAll`.

@@ -7,6 +7,6 @@ Kind: wrong answer. State: open.
 
 **Cause.** Gateways learn of new marks from recorders' reports, and take some seconds to count one as silent. Edits and releases come from the ledger, and do not lag.
 
-**Fix.** None was tried in this round. A list would have to ask every recorder.
+**Fix.** None was tried. A list would have to ask every recorder.
 
 **Test.** Expected to fail: `EarlyMoments.DISABLED_AConfirmedListHasAMarkThatTheOtherGatewayHasShown`.

@@ -11,4 +11,4 @@ Kind: wrong answers. State: fixed.
 
 **Cost.** A true spin of that thread on a sleeping one first runs those rounds, and a poll with calls reads the world twice. A poll that counts its tries is not found.
 
-**Test.** `tests/e2e/servers/test_hooks.py`.
+**Test.** `tests/e2e/servers/test_thread_hooks.py`.
