@@ -120,6 +120,7 @@ class Recorder::Service {
     auto& counters = *usage.mutable_counters();
     counters["received_bytes"] = received_bytes_;
     counters["served_bytes"] = served_bytes_;
+    counters["vouches"] = vouches_;
     counters["made_bytes"] = remaker_->made_bytes();
     counters["scrubbed_bytes"] = scrubber_->scrubbed_bytes();
     counters["copied_holds"] = repairer_->copied_holds();
@@ -595,7 +596,10 @@ class Recorder::Service {
       protocol::ListHolds::Reply reply = list_holds(*store_, mark, host_.loop.now());
       if (request.arriving_splits_will_do()) add_arriving_splits(*store_, mark, reply);
       reply = co_await cold_->for_reader(std::move(reply));
-      if (auto vouch = member_->vouch_for(mark)) *reply.mutable_vouch() = std::move(*vouch);
+      if (auto vouch = member_->vouch_for(mark)) {
+        *reply.mutable_vouch() = std::move(*vouch);
+        ++vouches_;
+      }
       const auto awaited =
           request.wait_for_splits() ? format::Hold::SPLITS : format::Hold::SHORTCUT;
       if (reply.settled() || (request.arriving_will_do() && reply.has_arriving()) ||
@@ -768,6 +772,7 @@ class Recorder::Service {
   protocol::RecorderInfo info_;
   uint64_t received_bytes_ = 0;
   uint64_t served_bytes_ = 0;
+  uint64_t vouches_ = 0;
   uint64_t times_hurried_ = 0;
   os::Signal opened_;
   os::Turnstile fetches_;
