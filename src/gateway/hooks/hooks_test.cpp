@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "gateway/hooks/event_names.hpp"
+#include "gateway/hooks/retry_after.hpp"
 #include "gateway/hooks/signature.hpp"
 #include "gateway/small_cluster.hpp"
 #include "ledger/hook_rows.hpp"
@@ -86,6 +87,23 @@ TEST(Signature, IsThatOfTheReferenceLibrary) {
   const http::Fields headers = signed_headers("msg_1", 1'700'000'000'999, "{}", Bytes(32, 'k'));
   EXPECT_EQ(headers.at("webhook-timestamp"), "1700000000");
   EXPECT_EQ(headers.at("webhook-signature"), "v1,3sOcjp9LSFloZNG4djSBtbk6gHDplP0wungD5l+W7DU=");
+}
+
+TEST(RetryAfter, IsSecondsOrADateAndAtMostAnHour) {
+  const auto asked_s = [](http::Fields headers) {
+    constexpr int64_t kNowUnixMs = 1'699'170'000'000;  // 07:40 on 5 November 2023.
+    return retry_after_ms({503, std::move(headers)}, kNowUnixMs) / 1000;
+  };
+  for (const char* text : {"90", "Sun, 05 Nov 2023 07:41:30 GMT", "Sunday, 05-Nov-23 07:41:30 GMT",
+                           "Sun Nov  5 07:41:30 2023"})
+    EXPECT_EQ(asked_s({{"retry-after", text}}), 90U) << text;
+  for (const char* text : {"3601", "99999999999999999999999", "Mon, 06 Nov 2023 07:40:00 GMT"})
+    EXPECT_EQ(asked_s({{"retry-after", text}}), 3600U) << text;
+  for (const char* text : {"", "soon", "-5", "Sun, 05 Nov 2023 07:39:00 GMT"})
+    EXPECT_EQ(asked_s({{"retry-after", text}}), 0U) << text;
+  EXPECT_EQ(asked_s({{"retry-after", "Sun, 05 Nov 2023 03:00:20 GMT"},
+                     {"date", "Sun, 05 Nov 2023 03:00:00 GMT"}}),
+            20U);
 }
 
 TEST_F(Webhooks, SendEachEventOnceWhileNothingFails) {

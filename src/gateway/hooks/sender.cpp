@@ -1,15 +1,13 @@
 #include "gateway/hooks/sender.hpp"
 
-#include <charconv>
-
 #include "gateway/hooks/payload.hpp"
+#include "gateway/hooks/retry_after.hpp"
 #include "gateway/hooks/signature.hpp"
 
 namespace tickrec::gateway {
 namespace {
 
 constexpr uint64_t kReplyBytes = 16 * limits::kKiB;  // It is read only to keep the connection.
-constexpr uint64_t kLongestRetryAfterS = 3600;
 
 Attempt::Kind kind_of(int status) {
   switch (status) {
@@ -30,14 +28,11 @@ Attempt::Kind kind_of(int status) {
   }
 }
 
-Attempt failure_in(const http::Reply& reply) {
+Attempt failure_in(const http::Reply& reply, int64_t now_unix_ms) {
   Attempt attempt{kind_of(reply.status), reply.status,
                   fmt::format("the receiver answered {}", reply.status)};
   if (reply.status / 100 == 3) attempt.why += ", and redirects are not followed";
-  const std::string retry_after = reply.header("retry-after");
-  uint64_t seconds = 0;  // A date leaves it so.
-  std::from_chars(retry_after.data(), retry_after.data() + retry_after.size(), seconds);
-  attempt.retry_after_ms = 1000 * std::min(seconds, kLongestRetryAfterS);
+  attempt.retry_after_ms = retry_after_ms(reply, now_unix_ms);
   return attempt;
 }
 
@@ -61,7 +56,7 @@ os::Task<Attempt> Sender::send(const Bytes& hook_id, const protocol::Hook& hook,
   } else if (reply->ok()) {
     attempt = {Attempt::Kind::kDelivered, reply->status};
   } else {
-    attempt = failure_in(*reply);
+    attempt = failure_in(*reply, clock_.unix_ms());
   }
   co_return attempt;
 }
