@@ -1,11 +1,11 @@
 #include "gateway/sign_in/id_token.hpp"
 
-#include <cjose/cjose.h>
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/error.hpp"
+#include "gateway/sign_in/test_key.hpp"
 
 namespace tickrec::sign_in {
 namespace {
@@ -14,63 +14,34 @@ const Json kClaims{{"iss", "https://a"}, {"aud", "us"},   {"sub", "ana"},
                    {"nonce", "n"},       {"iat", 10'000}, {"exp", 10'600}};
 const Expected kExpected{"https://a", "us", 10'000'000, "n", "ana"};
 
-class Key {
- public:
-  explicit Key(cjose_jwk_t* key) : key_(key, &cjose_jwk_release) {}
-  static Key rsa(size_t bits = 2048) {
-    return Key(cjose_jwk_create_RSA_random(bits, nullptr, 0, nullptr));
-  }
-
-  Json described() const {
-    const std::unique_ptr<char, decltype(&std::free)> text(
-        cjose_jwk_to_json(key_.get(), false, nullptr), &std::free);
-    return Json::parse(text.get());
-  }
-  std::string sign(const char* algorithm, const char* critical = nullptr) const {
-    const std::unique_ptr<cjose_header_t, decltype(&cjose_header_release)> header(
-        cjose_header_new(nullptr), &cjose_header_release);
-    cjose_header_set(header.get(), CJOSE_HDR_ALG, algorithm, nullptr);
-    if (critical != nullptr) cjose_header_set_raw(header.get(), "crit", critical, nullptr);
-    const std::string claims = kClaims.dump();
-    const std::unique_ptr<cjose_jws_t, decltype(&cjose_jws_release)> token(
-        cjose_jws_sign(key_.get(), header.get(), reinterpret_cast<const uint8_t*>(claims.data()),
-                       claims.size(), nullptr),
-        &cjose_jws_release);
-    const char* text = "";
-    EXPECT_TRUE(cjose_jws_export(token.get(), &text, nullptr));
-    return text;
-  }
-
- private:
-  std::unique_ptr<cjose_jwk_t, decltype(&cjose_jwk_release)> key_;
-};
-
 Json set_of(const std::vector<Json>& keys) { return {{"keys", keys}}; }
 
 TEST(IdToken, IsTakenWithAnyOfTheProvidersKeys) {
-  const Key other = Key::rsa(), rsa = Key::rsa();
-  const Key curve(cjose_jwk_create_EC_random(CJOSE_JWK_EC_P_256, nullptr));
+  const TestKey other = TestKey::rsa(), rsa = TestKey::rsa();
+  const TestKey curve(cjose_jwk_create_EC_random(CJOSE_JWK_EC_P_256, nullptr));
   const Json keys = set_of({"junk", other.described(), rsa.described(), curve.described()});
-  for (const std::string& token : {rsa.sign("RS256"), rsa.sign("PS384"), curve.sign("ES256")})
+  for (const std::string& token :
+       {rsa.sign(kClaims, "RS256"), rsa.sign(kClaims, "PS384"), curve.sign(kClaims, "ES256")})
     EXPECT_EQ(signed_claims(token, keys), kClaims);
-  EXPECT_EQ(signed_claims(rsa.sign("RS256"), set_of({other.described()})), std::nullopt);
+  EXPECT_EQ(signed_claims(rsa.sign(kClaims, "RS256"), set_of({other.described()})), std::nullopt);
 }
 
 TEST(IdToken, IsNotTakenWithAWeakKeyOrOneForAnotherUse) {
-  const Key weak = Key::rsa(1024), key = Key::rsa();
-  EXPECT_EQ(signed_claims(weak.sign("RS256"), set_of({weak.described()})), std::nullopt);
+  const TestKey weak = TestKey::rsa(1024), key = TestKey::rsa();
+  EXPECT_EQ(signed_claims(weak.sign(kClaims, "RS256"), set_of({weak.described()})), std::nullopt);
   for (const Json& limit : {Json{{"use", "enc"}}, Json{{"alg", "PS256"}}}) {
     Json limited = key.described();
     limited.update(limit);
-    EXPECT_EQ(signed_claims(key.sign("RS256"), set_of({limited})), std::nullopt);
+    EXPECT_EQ(signed_claims(key.sign(kClaims, "RS256"), set_of({limited})), std::nullopt);
   }
-  EXPECT_THROW(signed_claims(key.sign("RS256", R"(["b64"])"), set_of({key.described()})), Error);
+  EXPECT_THROW(signed_claims(key.sign(kClaims, "RS256", R"(["b64"])"), set_of({key.described()})),
+               Error);
 }
 
 TEST(IdToken, IsRefusedIfItIsCutOrChanged) {
-  const Key key = Key::rsa();
+  const TestKey key = TestKey::rsa();
   const Json keys = set_of({key.described()});
-  const std::string token = key.sign("RS256");
+  const std::string token = key.sign(kClaims, "RS256");
   const auto is_taken = [&](const std::string& text) {
     try {
       return signed_claims(text, keys).has_value();

@@ -77,6 +77,16 @@ std::string name_in(const Json& claims, const Config& config) {
                      http::origin_of(config.issuer, "the issuer").host);
 }
 
+// The ID token's claims count first. But `email_verified` is only about the address beside it.
+Json joined(const Json& claims, Json user_info) {
+  if (claims.contains("email") && text_in(claims, "email") != text_in(user_info, "email"))
+    user_info.erase("email_verified");
+  Json own = claims;
+  if (!own.contains("email")) own.erase("email_verified");
+  user_info.update(own);
+  return user_info;
+}
+
 }  // namespace
 
 struct Provider::Description {
@@ -219,16 +229,16 @@ os::Task<Person> Provider::identify(Json tokens, Expected expected) {
   }
   const std::string subject = expected.subject.value_or(text_in(claims, "sub"));
 
-  const bool is_whole =
-      claim_at(claims, config_.groups_claim) != nullptr && claims.contains("email");
+  const bool is_whole = claim_at(claims, config_.groups_claim) != nullptr &&
+                        claims.contains("email") &&
+                        (claims.contains("email_verified") || config_.trusts_email);
   if (!is_whole && (!has_id_token || provider->metadata.contains("userinfo_endpoint"))) {
     http::Call call{.url = endpoint_in(provider->metadata, "userinfo_endpoint")};
     call.headers["Authorization"] = "Bearer " + text_in(tokens, "access_token");
     Json more = co_await fetch(call, "the user's details");
     if (text_in(more, "sub") != subject)
       fail(Cause::kDenied, "the provider has sent the details of another subject");
-    more.update(claims);
-    claims = std::move(more);
+    claims = joined(claims, std::move(more));
   }
   Person person{subject, name_in(claims, config_), groups_in(claims, config_.groups_claim)};
   co_return person;
