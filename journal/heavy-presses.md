@@ -83,3 +83,7 @@ On one shared computer at a load of 30 to 50, `bench/reruns/heavy.py scattered` 
 - **The room.** Points mostly took 0.3 to 1.8 s to pack beside its games, and then 0.6 to 2.2 s to send.
 - **The workers.** A later part took 1 to 1.5 s to get its 25 to 50 MB, and 1.3 s to play 120 steps. The presses that had six or seven parts took 2.8 to 6.0 s. The dealer prices every part's world as the first's.
 - One lost stripe loses all of a mark's points. A stripe of parity would cost the room a fifth more.
+
+## The playtest on 100 machines
+
+**The question.** `playtest-30s.toml` has not run since points were striped, and it alone has sweeps. What do its heavy presses take now, and which gates hold? Its targets are for 100 one-core machines.

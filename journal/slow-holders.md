@@ -74,3 +74,7 @@ A replacement now has three times as long. That was not timed. The first was on 
 
 **The question.** On 500 machines at 2361c78f, the 90% of saving rose from about 80 ms to 150 after the 170th second, in rooms that were pressed seldom as in busy ones, and stayed there. So Recovers did not fail by chance alone.
 Is that the faults' doing, or the run's age, and what do the holders wait for? It needs real disks and 4 GB of memory, so 100 machines run `fleet.toml` without its faults, with three times the presses, and time every sync.
+
+It is not the run's age. In each half minute from the 30th second on, a holder's answer took 7 to 10 ms at the median and 15 to 25 at 90%, but for one with 60. No machine lacked memory.
+Of the 46 slow presses that were read, 18 were of one busy room, and most had one of five holders. So either the faults leave rooms with worse holders, or the hosts changed in mid-run. This run cannot say which.
+Moving a room whose presses keep waiting for one holder was weighed and not built. By the earlier run's own times it would have taken the p99 after the faults from 276 ms to about 240, where the gate allows 194.
