@@ -50,6 +50,8 @@ Gate shedding_gate(const Json& report) {
              fmt::format("only {} of {} due were offered", count("offered"), count("due")))
       .needs(may_vanish || count("gone") == 0,
              fmt::format("{} said to be stored are not", count("gone")))
+      .needs(may_vanish || count("unchecked") == 0,
+             fmt::format("{} said to be stored could not be checked", count("unchecked")))
       .or_else(account);
 }
 

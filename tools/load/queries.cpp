@@ -80,10 +80,10 @@ os::Task<KeptSteps> read_kept_steps(const Run& run, std::string session) {
   co_return KeptSteps{ranges(answer.at("kept")), ranges(answer.at("gaps"))};
 }
 
-os::Task<std::vector<Screenshot>> list_screenshots(const Run& run, std::string session) {
+os::Task<ListedScreenshots> list_screenshots(const Run& run, std::string session) {
   const std::vector<std::string> command{"clients", session, "--list"};
   const Json answer = co_await run.ask(command, 0s);
-  co_return answer.at("screenshots").get<std::vector<Screenshot>>();
+  co_return ListedScreenshots{answer.at("screenshots"), answer.at("silent_recorders")};
 }
 
 }  // namespace tickrec::load

@@ -55,6 +55,10 @@ struct KeptSteps {
 };
 os::Task<KeptSteps> read_kept_steps(const Run& run, std::string session);
 
-os::Task<std::vector<Screenshot>> list_screenshots(const Run& run, std::string session);
+struct ListedScreenshots {
+  std::vector<Screenshot> screenshots;
+  unsigned silent_recorders = 0;  // They may have more.
+};
+os::Task<ListedScreenshots> list_screenshots(const Run& run, std::string session);
 
 }  // namespace tickrec::load

@@ -65,7 +65,8 @@ TEST(Gates, EachFailsOnWhatItForbids) {
       {"No guessing", {"reruns_across_gap", "unexplained_gaps"}},
       {"Budget", {"early_share_full"}},
       {"Honest shedding",
-       {"screenshots.offered", "screenshots.mismatched", "screenshots.gone", "screenshots.due"}},
+       {"screenshots.offered", "screenshots.mismatched", "screenshots.gone",
+        "screenshots.unchecked", "screenshots.due"}},
       {"Ran as written", {"presses", "rooms_died", "prefill_incomplete", "faults_missed"}},
   };
   for (const auto& [gate, counts] : forbidden) {

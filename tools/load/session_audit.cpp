@@ -33,13 +33,22 @@ os::Task<> audit_log(Run& run, const Session& session, Evictions& evictions) {
 
 os::Task<> audit_screenshots(Run& run, const Session& session) {
   Tally& tally = run.findings.of(session.group);
-  auto stored = co_await os::attempt(list_screenshots(run, session.id));
-  const size_t listed = stored ? stored->size() : 0;
+  const double began_s = run.now_s();
+  auto answer = co_await os::attempt(list_screenshots(run, session.id));
+  const size_t listed = answer ? answer->screenshots.size() : 0;
   tally.add("screenshots.listed", static_cast<double>(listed));
-  if (listed < session.screenshots_said_stored)
-    tally.add("screenshots.gone", static_cast<double>(session.screenshots_said_stored - listed));
-  if (!stored) co_return;
-  for (const Screenshot& wrong : mismatched_screenshots(session, *stored)) {
+  if (listed < session.screenshots_said_stored) {
+    const bool is_unchecked = !answer || answer->silent_recorders > 0;
+    tally.add(is_unchecked ? "screenshots.unchecked" : "screenshots.gone",
+              static_cast<double>(session.screenshots_said_stored - listed));
+    const std::string why = answer ? fmt::format("{} recorders silent", answer->silent_recorders)
+                                   : answer.error().what();
+    run.findings.fault(tally, "short_screenshot_lists",
+                       fmt::format("{} listed {} of {} after {:.1f} s: {}", session.id, listed,
+                                   session.screenshots_said_stored, run.now_s() - began_s, why));
+  }
+  if (!answer) co_return;
+  for (const Screenshot& wrong : mismatched_screenshots(session, answer->screenshots)) {
     run.findings.fault(tally, "screenshots.mismatched",
                        fmt::format("{} has {} of client {} at step {}", session.id, wrong.image,
                                    wrong.client, wrong.step));
