@@ -152,7 +152,9 @@ std::optional<Drops> fetch_drops(Context& context, const std::string& id, bool i
   const rerun::Cluster cluster = cluster_of(context);
   const auto recording = is_session ? rerun::ClusterRecording::of_session(cluster, id, all)
                                     : rerun::ClusterRecording::of_mark(cluster, id);
-  return Drops{client_views::drops_in(*recording, is_session ? all : recording->window())};
+  Drops drops{client_views::drops_in(*recording, is_session ? all : recording->window())};
+  if (recording->has_missed_objects()) return std::nullopt;
+  return drops;
 } catch (const Error&) {
   return std::nullopt;
 }

@@ -114,11 +114,14 @@ class Transfer {
     co_return missing;
   }
 
-  // Whether every holder has said that it lacks each object that is still missing.
-  bool missing_are_gone() const {
-    return std::ranges::all_of(remaining_, [&](const auto& entry) {
-      return entry.second.denied_by.size() == holders_.size();
-    });
+  void give_up_after(os::Duration longest_stall) { longest_stall_ = longest_stall; }
+
+  // The most holders that have not said that they lack one object that is still missing.
+  unsigned holders_in_doubt() const {
+    size_t most = 0;
+    for (const auto& [place, item] : remaining_)
+      most = std::max(most, holders_.size() - item.denied_by.size());
+    return most;
   }
 
  private:
@@ -158,6 +161,7 @@ class Transfer {
   }
 
   bool worth_waiting() const {
+    if (host_.loop.now() - last_object_ >= longest_stall_) return false;
     const bool patience_is_over = host_.loop.now() >= patient_until_;
     const bool has_stalled = !patient() && host_.loop.now() >= last_object_ + kTimeForOptional;
     return std::ranges::any_of(remaining_, [&](const auto& entry) {
@@ -280,6 +284,7 @@ class Transfer {
   const BytesView session_;
   std::set<os::Address>& laggards_;
   os::Time last_object_;  // Arrived, or else the transfer began.
+  os::Duration longest_stall_ = os::Duration::max();
   os::Duration renewal_;
   os::Time patient_until_;
   os::Duration round_trip_;
@@ -326,6 +331,14 @@ os::Task<std::vector<ObjectId>> Fetcher::fetch(std::vector<Wanted> wanted, Take 
   co_return co_await transfer.run(std::move(take));
 }
 
+os::Task<unsigned> Fetcher::fetch_in_reach(std::vector<Wanted> wanted, Take take,
+                                           os::Duration longest_stall) {
+  Transfer transfer(host_, holders_, laggards_, wanted, {}, deference_, session_);
+  transfer.give_up_after(longest_stall);
+  co_await transfer.run(std::move(take));
+  co_return transfer.holders_in_doubt();
+}
+
 os::Task<std::vector<Bytes>> Fetcher::fetch_what_is_left(std::vector<ObjectId> ids) {
   std::vector<Bytes> contents(ids.size());
   const Take keep = [&](const format::Object& object) {
@@ -333,7 +346,7 @@ os::Task<std::vector<Bytes>> Fetcher::fetch_what_is_left(std::vector<ObjectId> i
   };
   Transfer transfer(host_, holders_, laggards_, want_each(ids), {}, deference_, session_);
   co_await transfer.run(keep);
-  if (transfer.missing_are_gone()) co_return contents;
+  if (transfer.holders_in_doubt() == 0) co_return contents;
   fail(Cause::kUnavailable, "a recorder that may have an object does not give it; try again later");
 }
 

@@ -63,6 +63,11 @@ class Fetcher {
   os::Task<std::vector<ObjectId>> fetch(std::vector<Wanted> wanted, Take take,
                                         os::Duration patience = {});
 
+  // The same for a caller that can do without some. It gives up once nothing has come for
+  // `longest_stall`, and returns how many holders may have an object that is missing (rule 15).
+  os::Task<unsigned> fetch_in_reach(std::vector<Wanted> wanted, Take take,
+                                    os::Duration longest_stall);
+
   // The content of each id, in order, and nothing for one that every holder says it lacks. Throws
   // kUnavailable if silence or a bad copy leaves that in doubt (rule 15).
   os::Task<std::vector<Bytes>> fetch_what_is_left(std::vector<ObjectId> ids);

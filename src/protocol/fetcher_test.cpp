@@ -95,6 +95,25 @@ TEST_F(FetcherTest, AFrozenHolderIsNotWaitedOutForWhatIsOptional) {
   EXPECT_LT(took_, 2s);
 }
 
+TEST_F(FetcherTest, WhatIsOutOfReachIsGivenUpAfterAStallAndToldFromWhatIsGone) {
+  sim::Process engineer(universe_, "desk", Role::kEngineer);
+  const auto holders_in_doubt = [&] {
+    Fetcher fetcher(engineer.host(), {"a:1", "b:1", "c:1"});
+    taken_.clear();
+    const auto take = [&](const format::Object& object) { taken_.insert(object.id()); };
+    return engineer.run(fetcher.fetch_in_reach(wanted_, take, 8s));
+  };
+  for (Holder& holder : holders_) holder.objects.erase(wanted_[0].id);
+  EXPECT_EQ(holders_in_doubt(), 0);
+
+  for (const char* name : {"b", "c"}) universe_.wires.isolate(name);
+  const os::Time began = universe_.now();
+  EXPECT_EQ(holders_in_doubt(), 2);
+  EXPECT_EQ(taken_.size(), kObjects - 1);
+  EXPECT_GE(universe_.now() - began, 8s);
+  EXPECT_LT(universe_.now() - began, 9s);
+}
+
 TEST_F(FetcherTest, AHolderThatLaggedIsLeftOutUntilItIsNeeded) {
   sim::Process engineer(universe_, "desk", Role::kEngineer);
   Fetcher fetcher(engineer.host(), {"a:1", "b:1", "c:1"});

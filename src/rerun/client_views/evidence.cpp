@@ -31,7 +31,8 @@ void read_each(rerun::Recording& recording, Piece::Kind kind, StepRange steps,
     if (kind == Piece::LOG) piece.mutable_objects()->DeleteSubrange(1, piece.objects_size() - 1);
     protocol::want(wanted, piece);
   }
-  recording.fetch(std::move(wanted), [&](const format::Object& got) { read(got.content()); }, {});
+  recording.fetch_in_reach(std::move(wanted),
+                           [&](const format::Object& got) { read(got.content()); });
 }
 
 Bytes messages_of(rerun::Recording& recording, Step step, const rerun::PlayerOptions& player) {

@@ -132,6 +132,18 @@ std::string lack_of_window(StepRange steps) {
   return fmt::format("no copy of the window of {} is in reach", steps);
 }
 
+// Each of two askers may have heard a recorder that the other did not.
+void add_to(protocol::LocateSteps::Reply& first, const protocol::LocateSteps::Reply& second) {
+  std::set<Bytes> listed;
+  for (const format::Piece& piece : first.pieces()) listed.insert(piece.SerializeAsString());
+  for (const format::Piece& piece : second.pieces()) {
+    if (!listed.contains(piece.SerializeAsString())) *first.add_pieces() = piece;
+  }
+  first.mutable_holders()->MergeFrom(second.holders());
+  if (second.silent_holders() == 0) *first.mutable_log() = second.log();
+  first.set_silent_holders(std::min(first.silent_holders(), second.silent_holders()));
+}
+
 // Of the windows that no holder has given.
 std::vector<StepRange> still_wanted(const Cluster& cluster,
                                     const protocol::LocateMark::Reply& reply) {
@@ -397,7 +409,7 @@ Recording::Found ClusterRecording::locate(const std::string& session, StepRange 
         cluster_.gateways.call(request, kTimeToConfirm + protocol::kTimeForSlowRecorder)));
     if (!known && request.wait_for_slow())
       known = cluster_.real.run(os::attempt(cluster_.directory.locate(request)));
-    if (known && known->silent_holders() == 0) reply = std::move(*known);
+    if (known) add_to(reply, *known);
   }
   silent_recorders_ = std::max(silent_recorders_, reply.silent_holders());
   if (session_.id().empty()) session_ = reply.session();
@@ -430,27 +442,46 @@ bool ClusterRecording::add_holders(
   return holders_.size() > before;
 }
 
-std::vector<ObjectId> ClusterRecording::fetch(std::vector<protocol::Wanted> wanted,
-                                              const protocol::Fetcher::Take& take,
-                                              os::Duration patience) {
-  const std::optional<ObjectCache>& cache = cluster_.cache;
-  std::erase_if(wanted, [&](const protocol::Wanted& object) {
-    std::optional<format::Object> cached = cache ? cache->find(object.id) : std::nullopt;
-    if (cached) take(*cached);
-    return cached.has_value();
-  });
-  const auto keep_and_take = [&](format::Object object) {
-    if (cache) cache->keep(object);
-    take(std::move(object));
-  };
-  name_holder_of_splits(wanted);
+protocol::Fetcher& ClusterRecording::fetcher() {
   if (!fetcher_) {
     const std::chrono::milliseconds age(
         mark() ? cluster_.real.loop().unix_ms() - mark()->made_unix_ms() : 0);
     fetcher_.emplace(cluster_.real.host(), holders_, protocol::deference_of_mark(age),
                      session().id());
   }
-  return cluster_.real.run(fetcher_->fetch(std::move(wanted), keep_and_take, patience));
+  return *fetcher_;
+}
+
+// Leaves in `wanted` what the cache lacks, and returns what is to take those.
+protocol::Fetcher::Take ClusterRecording::take_cached(std::vector<protocol::Wanted>& wanted,
+                                                      const protocol::Fetcher::Take& take) const {
+  const std::optional<ObjectCache>& cache = cluster_.cache;
+  std::erase_if(wanted, [&](const protocol::Wanted& object) {
+    std::optional<format::Object> cached = cache ? cache->find(object.id) : std::nullopt;
+    if (cached) take(*cached);
+    return cached.has_value();
+  });
+  return [&cache, &take](format::Object object) {
+    if (cache) cache->keep(object);
+    take(std::move(object));
+  };
+}
+
+std::vector<ObjectId> ClusterRecording::fetch(std::vector<protocol::Wanted> wanted,
+                                              const protocol::Fetcher::Take& take,
+                                              os::Duration patience) {
+  const protocol::Fetcher::Take keep_and_take = take_cached(wanted, take);
+  name_holder_of_splits(wanted);
+  return cluster_.real.run(fetcher().fetch(std::move(wanted), keep_and_take, patience));
+}
+
+void ClusterRecording::fetch_in_reach(std::vector<protocol::Wanted> wanted,
+                                      const protocol::Fetcher::Take& take) {
+  const protocol::Fetcher::Take keep_and_take = take_cached(wanted, take);
+  const unsigned in_doubt = cluster_.real.run(
+      fetcher().fetch_in_reach(std::move(wanted), keep_and_take, protocol::kTimeForSlowRecorder));
+  silent_recorders_ = std::max(silent_recorders_, in_doubt);
+  has_missed_objects_ |= in_doubt > 0;
 }
 
 }  // namespace tickrec::rerun

@@ -52,6 +52,8 @@ class ClusterRecording : public Recording {
 
   std::vector<ObjectId> fetch(std::vector<protocol::Wanted> wanted,
                               const protocol::Fetcher::Take& take, os::Duration patience) override;
+  void fetch_in_reach(std::vector<protocol::Wanted> wanted,
+                      const protocol::Fetcher::Take& take) override;
   os::Duration time_to_fetch(const std::vector<protocol::Wanted>& wanted) const override;
   os::Duration round_trip() const override;
   void await_late_shortcut(os::Duration patience) override;
@@ -68,6 +70,7 @@ class ClusterRecording : public Recording {
   Gaps window_gaps() const override { return window_gaps_; }
   void want_every_piece() override;
   unsigned silent_recorders() const override { return silent_recorders_; }
+  bool has_missed_objects() const { return has_missed_objects_; }  // In fetch_in_reach().
   bool is_unconfirmed() const override { return is_unconfirmed_; }
   bool is_provisional() const override { return located_mark_.provisional(); }
   // The mark as the ledger has it, whose window may be wider. Throws kNotFound if it was released.
@@ -80,6 +83,9 @@ class ClusterRecording : public Recording {
   Found look_for(StepRange steps) override;
   void look_for_splits(os::Duration patience) override;
   void name_holder_of_splits(std::vector<protocol::Wanted>& wanted) const;
+  protocol::Fetcher& fetcher();
+  protocol::Fetcher::Take take_cached(std::vector<protocol::Wanted>& wanted,
+                                      const protocol::Fetcher::Take& take) const;
   Found locate(const std::string& session, StepRange steps);
   bool add_holders(const google::protobuf::RepeatedPtrField<protocol::RecorderInfo>& holders);
 
@@ -89,6 +95,7 @@ class ClusterRecording : public Recording {
   os::Address holder_of_splits_;
   bool wants_every_piece_ = false;
   unsigned silent_recorders_ = 0;
+  bool has_missed_objects_ = false;
   bool is_unconfirmed_ = false;
   Gaps window_gaps_;
   std::optional<protocol::Fetcher> fetcher_;            // Kept, since it learns which of them lag.

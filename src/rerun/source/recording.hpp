@@ -108,6 +108,11 @@ class Recording {
   virtual std::vector<ObjectId> fetch(std::vector<protocol::Wanted> wanted,
                                       const protocol::Fetcher::Take& take,
                                       os::Duration patience) = 0;
+  // For what a caller can do without. A recorder that holds it up counts among the silent ones.
+  virtual void fetch_in_reach(std::vector<protocol::Wanted> wanted,
+                              const protocol::Fetcher::Take& take) {
+    fetch(std::move(wanted), take, {});
+  }
   // About how long that would take at the least, with checking and unpacking them.
   virtual os::Duration time_to_fetch(const std::vector<protocol::Wanted>& wanted) const;
   virtual os::Duration round_trip() const { return {}; }
