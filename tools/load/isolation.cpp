@@ -38,7 +38,8 @@ void clean_up(const std::filesystem::path& folder) {
 // Reaps orphans until `worker` ends, and returns its exit code.
 int look_after(pid_t worker, const sigset_t& signals) {
   while (true) {
-    if (sigwaitinfo(&signals, nullptr) != SIGCHLD) kill(worker, SIGTERM);
+    // It fails if this process was only stopped and continued.
+    if (TEMP_FAILURE_RETRY(sigwaitinfo(&signals, nullptr)) != SIGCHLD) kill(worker, SIGTERM);
     int status = 0;
     for (pid_t ended = 0; (ended = waitpid(-1, &status, WNOHANG)) > 0;) {
       if (ended == worker) return WIFEXITED(status) ? WEXITSTATUS(status) : kCouldNotRun;

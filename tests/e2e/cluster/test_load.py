@@ -255,6 +255,16 @@ def test_an_interrupted_run_leaves_nothing(driver, number):
     wait_until(lambda: not driver.leftovers(), "nothing is left")
 
 
+def test_a_run_that_is_stopped_and_continued_goes_on(driver):
+    driver.workload.write_text(tiny())
+    with subprocess.Popen(driver.command(), env=driver.env) as running:
+        wait_until(lambda: any("uplink" in line for line in driver.processes()), "a room runs")
+        running.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, running.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        running.send_signal(signal.SIGCONT)
+        assert running.wait(5 * PATIENCE_S) == HELD
+
+
 def test_a_mistake_is_named_by_key_and_line(driver):
     driver.workload.write_text("seed = 1\n[marks]\nper_second = 2\n")
     done = run(*driver.command(), env=driver.env, code=COULD_NOT_RUN)
