@@ -7,15 +7,15 @@ end in the live room's hash. Needs ten cores. A room takes about a minute and a 
 Example: bench/reruns/heavy.py scattered --verbose
 """
 import argparse
-import statistics
 import sys
 import time
 from collections import defaultdict
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
-from opening import ROOMS, await_mark, counter_mb  # noqa: E402
-from rerun_rig import CORES, STEPS_PER_S, time_answer  # noqa: E402
+from presses import (ROOMS, Figures, await_game_seconds, await_mark, counter_mb,  # noqa: E402
+                     print_table, time_rerun)
+from rerun_rig import CORES, STEPS_PER_S  # noqa: E402
 from rig import Cluster, Program, cpu_seconds, enter_own_network, temporary_cluster  # noqa: E402
 
 WINDOW = 30 * STEPS_PER_S
@@ -27,7 +27,7 @@ def uplink_seconds(room: Program) -> float:
                for pid in room.children() for task in Path(f"/proc/{pid}/task").iterdir())
 
 
-def measure(cluster: Cluster, kind: str, options: argparse.Namespace) -> dict[str, list[float]]:
+def measure(cluster: Cluster, kind: str, options: argparse.Namespace) -> Figures:
     age = options.age_s * STEPS_PER_S
     steps = [age + WINDOW + 67 + 337 * number for number in range(options.presses)]
     flags = [*ROOMS[kind], *(f"--mark={step}" for step in steps)]
@@ -36,10 +36,7 @@ def measure(cluster: Cluster, kind: str, options: argparse.Namespace) -> dict[st
     figures = defaultdict(list)
 
     def rerun(mark: str, way: str) -> float:
-        timed = time_answer(cluster, CORES[-8:], ["rerun", mark, "--hashes", *WAYS[way]],
-                            {"verdict": "identical", "unverified_steps": []})
-        live = {event["step"]: event.get("hash") for event in room.events("step")}
-        assert timed.answer["hashes"][-1] == live[timed.answer["last_step"]]
+        timed = time_rerun(cluster, room, CORES[-8:], mark, *WAYS[way])
         pieces = timed.answer.get("pieces", [])
         spent_ms = sum(piece["cpu_ms"] for piece in pieces) + timed.answer.get("abandoned_ms", 0)
         figures[f"{way}: CPU s"].append(timed.cpu_seconds + spent_ms / 1e3)
@@ -65,11 +62,7 @@ def measure(cluster: Cluster, kind: str, options: argparse.Namespace) -> dict[st
     time.sleep(2)
     for name, after in costs().items():
         figures[name] = [(after - before[name]) / len(steps)]
-    assert room.process.wait() == 0, room.log.read_text()
-    if options.verbose:
-        print(room.log.read_text(), file=sys.stderr)
-    figures["G: s"] = [sum(event.get("cpu_us", 0) + event.get("work_us", 0)
-                           for event in room.events("step")[-WINDOW:]) / 1e6]
+    figures["G: s"] = [await_game_seconds(room, WINDOW, options.verbose)]
     figures["Late steps, from the first press on"] = [
         sum(event["late"] for event in room.events("step") if event["step"] >= steps[0])]
     for way in WAYS:
@@ -91,10 +84,7 @@ def main() -> None:
             for worker, core in zip(cluster.workers, CORES[-8:]):
                 worker.arguments[:0] = ["/usr/bin/taskset", "-c", str(core)]
             columns.append(measure(cluster.start(), kind, options))
-    print(f"| Medians | {' | '.join(options.rooms)} |\n|---|{'--:|' * len(columns)}")
-    for row in sorted(columns[0]):
-        cells = (f"{statistics.median(column[row]):.2f}" for column in columns)
-        print(f"| {row} | {' | '.join(cells)} |")
+    print_table(options.rooms, columns)
 
 
 if __name__ == "__main__":

@@ -6,48 +6,19 @@ cache, and must end in the live room's hash. A room takes about a minute and a h
 Example: bench/reruns/opening.py reference drifting --window-s 30
 """
 import argparse
-import statistics
 import sys
-import time
 from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
-from rerun_rig import CORES, REFERENCE, STEPS_PER_S, game_flag, time_answer  # noqa: E402
-from rig import Cluster, Program, cpu_seconds, enter_own_network, temporary_cluster  # noqa: E402
-
-SPEED = "--operations-per-ms=550000"
-ROOMS = {
-    "reference": REFERENCE,
-    "drifting": [*REFERENCE, "--dirty-pattern=drifting"],
-    "slow-loading": [*REFERENCE, "--load-s=10", "--map-folder={folder}"],
-    "brawl": [game_flag("brawl"), "--world-mb=40"],
-    "scattered": [SPEED, "--step-cpu-ms=4", "--world-mb=42", "--dirty-kb-per-step=70",
-                  "--dirty-pattern=scattered"],
-    "sweep": [SPEED, "--step-cpu-ms=3", "--world-mb=100", "--dirty-kb-per-step=500",
-              "--dirty-pattern=sweep"]}
+from presses import (ROOMS, Figures, await_game_seconds, await_mark, counter_mb,  # noqa: E402
+                     print_table, time_rerun)
+from rerun_rig import CORES, STEPS_PER_S  # noqa: E402
+from rig import Cluster, cpu_seconds, enter_own_network, temporary_cluster  # noqa: E402
 
 
-def counter_mb(cluster: Cluster, name: str) -> float:
-    time.sleep(1.2)  # For the recorders' next reports.
-    return float(sum(recorder["counters"].get(name, 0)
-                     for recorder in cluster.json("status")["recorders"])) / 1e6
-
-
-def await_mark(room: Program, step: int) -> str:
-    with open(room.output) as lines:
-        text = ""
-        while room.process.poll() is None:
-            *whole, text = (text + lines.read()).split("\n")
-            for line in whole:
-                if '"mark":' in line and f'"step":{step}' in line.replace(" ", ""):
-                    return str(line.split('"mark":')[1].split('"')[1])
-            time.sleep(0.002)
-    raise RuntimeError(room.log.read_text())
-
-
-def measure(cluster: Cluster, kind: str, options: argparse.Namespace) -> dict[str, list[float]]:
+def measure(cluster: Cluster, kind: str, options: argparse.Namespace) -> Figures:
     window = options.window_s * STEPS_PER_S
     age = options.age_s * STEPS_PER_S
     steps = [age + window + 67 + 307 * number for number in range(options.presses)]
@@ -59,10 +30,7 @@ def measure(cluster: Cluster, kind: str, options: argparse.Namespace) -> dict[st
 
     def rerun(mark: str, cores: int, *flags: object) -> tuple[float, float]:
         before = cpu_seconds(cluster.recorders)
-        timed = time_answer(cluster, CORES[:cores], ["rerun", mark, "--hashes", *flags],
-                            {"verdict": "identical", "unverified_steps": []})
-        live = {event["step"]: event.get("hash") for event in room.events("step")}
-        assert timed.answer["hashes"][-1] == live[timed.answer["last_step"]]
+        timed = time_rerun(cluster, room, CORES[:cores], mark, *flags)
         if options.verbose:
             print(kind, cores, *flags, timed.answer["times_ms"], file=sys.stderr)
         return timed.seconds, timed.cpu_seconds + cpu_seconds(cluster.recorders) - before
@@ -71,11 +39,7 @@ def measure(cluster: Cluster, kind: str, options: argparse.Namespace) -> dict[st
     for step in steps:
         marks.append(await_mark(room, step))
         figures["New mark, all cores: s"].append(rerun(marks[-1], options.cores)[0])
-    assert room.process.wait() == 0, room.log.read_text()
-    if options.verbose:
-        print(room.log.read_text(), file=sys.stderr)
-    figures["G: s"] = [sum(event.get("cpu_us", 0) + event.get("work_us", 0)
-                           for event in room.events("step")[-window:]) / 1e6]
+    figures["G: s"] = [await_game_seconds(room, window, options.verbose)]
     figures["Sent by the room in all: MB"] = [counter_mb(cluster, "received_bytes")]
 
     splits = {mark: cluster.json("rerun", mark).get("split_steps", []) for mark in marks}
@@ -110,10 +74,7 @@ def main() -> None:
     for kind in options.rooms:
         with temporary_cluster(recorders=3, gateways=1, budget="4GB", ip=ip) as cluster:
             columns.append(measure(cluster.start(), kind, options))
-    print(f"| Medians | {' | '.join(options.rooms)} |\n|---|{'--:|' * len(columns)}")
-    for row in columns[0]:
-        cells = (f"{statistics.median(column[row]):.2f}" for column in columns)
-        print(f"| {row} | {' | '.join(cells)} |")
+    print_table(options.rooms, columns)
 
 
 if __name__ == "__main__":
