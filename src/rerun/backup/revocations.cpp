@@ -6,7 +6,6 @@
 #include "base/files.hpp"
 #include "base/json.hpp"
 #include "base/text.hpp"
-#include "ledger/rows.hpp"
 #include "os/signing.hpp"
 
 namespace tickrec::rerun {
@@ -33,45 +32,15 @@ Revoked read(const std::filesystem::path& file) try {
        printable(file.native()));
 }
 
-// The keys of the ledger's rows under `rows`, without that. Nothing unless it confirms them.
-std::optional<std::vector<Bytes>> read_keys(const Cluster& cluster,
-                                            const protocol::Settings& settings, BytesView rows) {
-  protocol::Gateways recorders(cluster.real.host(), settings.recorders);
-  protocol::ReadLedger question;
-  protocol::ReadLedger::Range& range = *question.add_ranges();
-  range.set_first(Bytes(rows));
-  range.set_end(ledger::end_of(range.first()));
-  for (std::vector<Bytes> keys;;) {
-    auto read = cluster.real.run(os::attempt(recorders.call(question)));
-    if (!read || !read->confirmed()) return std::nullopt;
-    if (read->rows().empty()) return keys;
-    for (const protocol::LedgerRow& row : read->rows())
-      keys.push_back(row.key().substr(rows.size()));
-    range.set_first(read->rows().rbegin()->key() + '\0');
-  }
-}
-
-bool add_the_ledgers(const Cluster& cluster, const protocol::Settings& settings, Revoked& revoked) {
-  const auto tokens = read_keys(cluster, settings, ledger::kTokenRows);
-  const auto certificates =
-      tokens ? read_keys(cluster, settings, ledger::kCertificateRows) : tokens;
-  if (!certificates) return false;
-  revoked.tokens.insert(tokens->begin(), tokens->end());
-  for (const Bytes& certificate : *certificates) revoked.certificates.insert(to_hex(certificate));
-  return true;
-}
-
-// Returns whether the ledger confirmed them. A gateway of 0.2.0 does not list them, so recorders
-// are then asked.
-bool add_those_of(const Cluster& cluster, const protocol::Settings& settings, Revoked& revoked) {
+// Returns whether the ledger confirmed them.
+bool add_those_of(const Cluster& cluster, Revoked& revoked) {
   protocol::GetVersion request;
   request.set_with_revocations(true);
   const auto reply = cluster.real.run(cluster.gateways.call(request));
-  if (!reply.has_revocations()) return add_the_ledgers(cluster, settings, revoked);
   revoked.tokens.insert(reply.revocations().tokens().begin(), reply.revocations().tokens().end());
   for (const Bytes& certificate : reply.revocations().certificates())
     revoked.certificates.insert(to_hex(certificate));
-  return reply.as_of().confirmed();
+  return reply.has_revocations() && reply.as_of().confirmed();
 }
 
 }  // namespace
@@ -81,7 +50,7 @@ bool back_up_revocations(const Cluster& cluster, const BackupFolder& folder,
   const std::filesystem::path file = file_for(folder, settings);
   const Revoked earlier = read(file);
   Revoked all = earlier;
-  const bool is_confirmed = add_those_of(cluster, settings, all);
+  const bool is_confirmed = add_those_of(cluster, all);
   if (all != earlier)
     folder.write(file, to_line({{"tokens", all.tokens}, {"certificates", all.certificates}}));
   return is_confirmed;
@@ -92,7 +61,7 @@ void restore_revocations(const Cluster& cluster, const BackupFolder& folder,
   const Revoked wanted = read(file_for(folder, settings));
   if (wanted.tokens.empty()) return;
   Revoked there;
-  add_those_of(cluster, settings, there);
+  add_those_of(cluster, there);
   const auto revoke = [&](const std::string& token, const std::string& certificate) {
     protocol::RevokeToken request;
     request.set_token_id(token);
