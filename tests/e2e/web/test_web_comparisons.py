@@ -22,6 +22,10 @@ window.fetch = async (url, init) => {
     return real(url, init);
 };"""
 
+KEEP_TOASTS = """
+const real = Element.prototype.remove;
+Element.prototype.remove = function () { if (!this.matches(".toast")) real.call(this); };"""
+
 
 @pytest.fixture(scope="module")
 def builds(tmp_path_factory):
@@ -131,6 +135,34 @@ def test_changed_files_are_compared(cluster, browser, tmp_path, way):
     browser.expect(".difference", "First difference: step 60")
     browser.expect(".difference", f"Changed file: {file}")
     browser.expect(".difference table", "damage10250")
+
+
+def test_a_folder_of_many_files_comes_whole_and_one_past_the_limit_is_refused(
+        cluster, browser, tmp_path):
+    (folder := tmp_path / "data").mkdir()
+    for number in range(70):
+        (folder / f"{number}").write_text("10")
+    game = Workshop(tmp_path).build(world("int damage[70];", f"""
+        for (int i = 0; n == 60 && i < 70; ++i)
+          std::ifstream("{folder}/" + std::to_string(i)) >> damage[i];""", "", ["fstream"]))
+    mark = mark_in(cluster, game, 100, lead=50)
+    for number in range(70):
+        (folder / f"{number}").write_text("25")
+    with open(folder / "sparse", "wb") as file:
+        file.truncate(512 << 20)
+    open_mark(cluster, browser, mark)
+    chooser = browser.find("input[webkitdirectory]")
+    browser.driver.execute_script(KEEP_TOASTS)
+    chooser.send_keys(str(folder))
+    browser.expect(".toast", f"The folder has {(512 << 20) + 140} bytes; the limit is")
+
+    (folder / "sparse").unlink()
+    open_mark(cluster, browser, mark)
+    browser.find("input[webkitdirectory]").send_keys(str(folder))
+    browser.expect(".difference", "First difference: step 60")
+    build = browser.driver.current_url.split("build=")[1].split("&")[0]
+    view = f"marks/{mark}/rerun/inspect?path=damage&limit=70&build={build}"
+    assert Client(cluster).json("GET", view)["value"] == [25] * 70
 
 
 def test_the_windows_result_and_the_progress_show_while_a_patch_is_confirmed(
