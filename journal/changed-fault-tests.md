@@ -184,7 +184,7 @@ Those that are listed neither here nor above only gained cases or assertions, or
 | `NoRuleDependsOnATimer` | Every sleep and timeout varies too | Stricter, though its eight seeds have other histories. Other scenarios draw nothing more for it |
 | The fleet's trial | Its re-runs have a budget of 3 s at p99 | Stricter. They had none |
 | `test_a_spread_proof_is_the_same_though_a_worker_dies` | As above | As strict. It repeats only for its premise, and one wrong report fails it |
-| `test_each_role_may_make_its_own_calls_and_no_other` | It has `viewer`, and the calls of hooks | Stricter, and no role gains an old call. **Its table lacks `ListQuotas` and `SetQuota`** |
+| `test_each_role_may_make_its_own_calls_and_no_other` | It has `viewer`, and the calls of hooks | Stricter, and no role gains an old call. `ListQuotas` and `SetQuota` were added later |
 | The tests of a closed lobby and of a hard link | Two expected failures now pass | Stricter. A lobby that counts refused joins is the new expected failure |
 | `test_no_scope_can_keep_anything` | `test_no_scope_has_been_entered` | Stricter. Its first case is the old test |
 | `test_pods.py`, `test_links.py` | They skip the optional secret for sign-in, and `node_modules` | As strict. Both are new, and `test_studio.py` makes that secret |
@@ -192,7 +192,7 @@ Those that are listed neither here nor above only gained cases or assertions, or
 | `bench/patch_loop/run` | A proof shares its mark's cache, where each had a new one | **Looser as a timing.** A repeated proof, and that on workers, meet a cache that has seen the fix. The verdict is demanded as before |
 
 `test_marks_that_only_two_stores_have_work_with_every_command` no longer demands that its re-run asks the bucket. A holder may read from either store, and keeps what it read for 10 s, so that held only by luck.
-The test still deletes every hot byte first. No second reader has checked this.
+The test still deletes every hot byte first. [It has had a second reader](#late-changes-and-deleted-files).
 
 ## The progress of a young room's press
 
@@ -200,3 +200,22 @@ The test still deletes every hot byte first. No second reader has checked this.
 The product was right: a press that does not wait for a base shows nothing.
 Now the first uplink's packing thread is stalled, and that uplink is killed after the press. The next finds a press and no base, on any machine. Every figure must lie between 0 and 90, as the first had to, and one must reach 49.
 `MarksProgress.RisesWhileAYoungRoomsWorldIsPackedAndSent` is new, and has each stage in simulated time.
+
+## Late changes and deleted files
+
+A model that wrote none of these read them, and ran what it restored.
+
+| Change | Judgement |
+|---|---|
+| 0ce03baa, the test of two cold stores | **It was looser.** Nothing showed that its first re-run read a store, since the worker shares the command's cache. That re-run now has an empty cache, and must fetch over 1 MB from recorders that hold under 0.5 MB |
+| e429b529, the gateway's own outage | It changed the product and no test. `Overload.AGatewayThatWasCutOffCopiesNothing` stands. **No unit test has the new rule,** so another history of that seed may not reach it |
+| 6c2182b3, a condition's flags | It changed the product and no test. Bytes 28 and 36 are where the two layouts of glibc have them. The runtime keeps nothing at byte 28, so the excuse hides no state |
+| `merger_test` | As strict. Both tests are in `station_test`, with the same answers |
+| `split_test` | **It was looser.** `Dealing` lacked three of its cases, which are back: a worker that would end last gets nothing, one core leaves a window whole, and so does `--jobs=1`, in `test_scheduler.py`. A window of one step has no segments to deal |
+| `workers_test` | Six of seven are in `unproved_test` with the same assertions, on 300 marks for 3,000. Fair shares now have a bound from below too. A mark is offered again once its holder drops it, and no longer after 120 s, which is a changed design |
+| `gossip_test` | Every recorder must name exactly the idle workers, which is stricter. **A stopped worker has 30 s to go, where it had 21,** since the news passes one more recorder. The bound on calls is now the fleet's budget of packets, at the same 1,000 workers |
+| `early_escape_test` | Gone with its class. `idle_time_test` bounds the time spent on hashes, in the long run only |
+| `placement_test` | The bound on hot spots stands. Maps are demanded by `Placing.FourThousandRoomsMeetByMapAndMakeNoHotSpot`, of the recorders that now choose. That an emptied recorder comes first was the old placer's rule |
+
+`wait_for_refusal` in `test_sign_in.py` now passes over a refusal that says only that the token has expired. A command that was paused after it had read its token got that, and rightly.
+The next command must still be refused and give the provider's reason.

@@ -113,6 +113,23 @@ TEST_F(Dealing, AQuickWorkerIsGivenMoreThanASlowOne) {
   EXPECT_THAT(times_played, Each(1));
 }
 
+TEST_F(Dealing, AWorkerThatWouldEndLastIsGivenNothing) {
+  start("slow", 0.34);
+  const TimedWorker& slowest = start("slowest", 0.05);
+  start("quick");
+  begin();
+  finish();
+  EXPECT_EQ(starters.at(0), "quick");
+  EXPECT_EQ(slowest.player.cpu, 0s);
+}
+
+TEST_F(Dealing, OneCoreLeavesItWhole) {
+  start("only");
+  begin();
+  finish();
+  EXPECT_EQ(outcome.value()->plays.size(), 1);
+}
+
 TEST_F(Dealing, EveryIdleCoreOfOneWorkerIsUsed) {
   start("large", 4, 8);
   begin();

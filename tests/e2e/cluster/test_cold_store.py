@@ -104,7 +104,8 @@ def test_marks_that_only_two_stores_have_work_with_every_command(make_cluster, s
     cluster.wait_for_ledger()
     wait_until_cold(cluster, marks, hot_copies=0)
 
-    expect_exact(cluster, room, marks[0])
+    expect_exact(cluster, room, marks[0], "--cache", tmp_path / "empty")
+    assert sum(file.stat().st_size for file in tmp_path.glob("empty/fetched/*")) > 1_000_000
     assert cluster.json("rerun", marks[1], "--workers")["verdict"] == "identical"
     cluster.tickrec("export", marks[0], "-o", tmp_path / "mark.tickrec")
     expect_exact(cluster, room, tmp_path / "mark.tickrec")

@@ -116,6 +116,7 @@ def test_a_window_is_split_over_workers_and_has_the_live_rooms_hashes(make_clust
     assert all(step["hash"] in (None, report["hashes"][step["step"]])
                for step in room.events("step"))
     assert findings(report) == findings(cluster.json(*command, "--jobs=1"))
+    assert len(cluster.json(*command, "--workers", "--jobs=1").get("pieces", [])) <= 1
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])

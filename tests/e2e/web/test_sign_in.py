@@ -67,9 +67,11 @@ class Desk:
         return run(BIN / "tickrec", *words, env=self.env, **options)
 
     def wait_for_refusal(self):
+        """Not one of a slow command, whose token was good when it looked and ran out since."""
         def refusal():
             done = self.tickrec("marks", code=None)
-            return done.returncode == COULD_NOT_RUN and done.stderr
+            was_slow = "has expired" in done.stderr and "could not be renewed" not in done.stderr
+            return done.returncode == COULD_NOT_RUN and not was_slow and done.stderr
         return wait_until(refusal, "the command is refused")
 
 
