@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
 
+#include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 
 #include "base/limits.hpp"
@@ -14,6 +15,11 @@ namespace {
 namespace asio = boost::asio;
 
 constexpr size_t kBatchBytes = 256 * limits::kKiB;
+// Less is read in about the time that it takes to wake a thread and hear back. So a server that
+// keeps up with its sockets lends none.
+constexpr size_t kLeastLentBytes = 96 * limits::kKiB;
+// Replies wait while a socket is lent, which this bounds to a few milliseconds.
+constexpr uint64_t kMostLentBytes = 4 * limits::kMiB;
 
 void set_option(int socket, int level, int option, int value) {
   ::setsockopt(socket, level, option, &value, sizeof value);
@@ -65,7 +71,7 @@ void Connection::start(std::unique_ptr<TlsSession> tls, Duration dead_path, Dura
 void Connection::close() {
   closed_ = true;
   boost::system::error_code ignored;
-  std::ignore = socket_.close(ignored);
+  if (!lent_) std::ignore = socket_.close(ignored);
   queue_.clear();
 }
 
@@ -107,37 +113,104 @@ void Connection::resume_reading() {
   reading_ = true;
   // Waiting before reading lets thousands of connections share one buffer.
   socket_.async_wait(Socket::wait_read, [self = shared_from_this()](auto /*seen by the read*/) {
-    self->reading_ = false;
-    if (self->closed_) return;
-    try {
-      self->read_available();
-    } catch (const Error& error) {
-      self->break_off(error);
-    }
-    self->resume_reading();
-    self->write_more();
+    self->on_readable();
   });
 }
 
-void Connection::read_available() {
+void Connection::on_readable() {
+  if (closed_) return;
+  if (is_worth_lending()) return lend();
+  reading_ = false;
+  std::optional<Error> failure;
+  try {
+    read_available();
+  } catch (const Error& error) {
+    failure = error;
+  }
+  go_on(failure);
+}
+
+void Connection::go_on(const std::optional<Error>& failure) {
+  if (failure) break_off(*failure);
+  resume_reading();
+  write_more();
+}
+
+// It is empty if nothing has come, and lasts until this thread's next read.
+BytesView Connection::read_some(size_t most_bytes) {
   thread_local Bytes raw(kBatchBytes, '\0');
+  const ssize_t count = TEMP_FAILURE_RETRY(
+      ::recv(socket_.native_handle(), raw.data(), std::min(raw.size(), most_bytes), MSG_DONTWAIT));
+  if (count > 0) return {raw.data(), static_cast<size_t>(count)};
+  if (count == 0) fail(Cause::kUnavailable, "it closed the connection");
+  if (errno != EAGAIN) fail(Cause::kUnavailable, "{}", std::generic_category().message(errno));
+  return {};
+}
+
+// How much can be read without coming to the frame's end. TLS may be holding one record back.
+size_t Connection::middle_bytes() const {
+  if (header_.size() < sizeof(Header)) return 0;
+  const size_t lacking = ByteReader(header_).fixed<Header>().size - payload_.size();
+  return lacking - std::min<size_t>(lacking, SSL3_RT_MAX_PLAIN_LENGTH + 1);
+}
+
+bool Connection::is_worth_lending() {
+  if (!callbacks_.read_elsewhere || ignoring_ || middle_bytes() < kLeastLentBytes) return false;
+  int unread = 0;
+  ::ioctl(socket_.native_handle(), SIOCINQ, &unread);
+  return std::cmp_greater_equal(unread, kLeastLentBytes);
+}
+
+void Connection::lend() {
+  waited_ += std::chrono::milliseconds(info_of(socket_).tcpi_last_data_recv);
+  lent_ = true;
+  callbacks_.read_elsewhere([self = shared_from_this(), loop = socket_.get_executor()]() mutable {
+    uint64_t bytes = 0;
+    std::optional<Error> failure;
+    try {
+      bytes = self->read_middle();
+    } catch (const Error& error) {
+      failure = error;
+    }
+    asio::post(loop, [self = std::move(self), bytes, failure] {
+      self->lent_ = self->reading_ = false;
+      self->bytes_received_ += bytes;
+      self->closed_ ? self->close() : self->go_on(failure);
+    });
+  });
+}
+
+// On another thread.
+uint64_t Connection::read_middle() {
+  uint64_t bytes = 0;
+  while (bytes < kMostLentBytes && middle_bytes() > 0) {
+    const BytesView raw = read_some(middle_bytes());
+    if (raw.empty()) break;
+    bytes += raw.size();
+    if (tls_) {
+      tls_->receive(raw, payload_);
+    } else {
+      payload_.append(raw);
+    }
+  }
+  TICKREC_ASSERT(payload_.size() < ByteReader(header_).fixed<Header>().size);
+  return bytes;
+}
+
+void Connection::read_available() {
   thread_local Bytes decrypted;
   if (callbacks_.choose_tls) tls_ = std::exchange(callbacks_.choose_tls, nullptr)(socket_);
   const tcp_info info = info_of(socket_);
   if (tls_ && !tls_->ready() && info.tcpi_state == TCP_CLOSE_WAIT) {
     fail(Cause::kUnavailable, "it closed the connection during the handshake");
   }
-  boost::system::error_code error;
-  const size_t count = socket_.read_some(asio::buffer(raw), error);
-  if (error == asio::error::would_block) return;
-  if (error == asio::error::eof) fail(Cause::kUnavailable, "it closed the connection");
-  if (error) fail(Cause::kUnavailable, "{}", error.message());
-  bytes_received_ += count;
-  if (ignoring_) return;
+  const BytesView raw = read_some(kBatchBytes);
+  bytes_received_ += raw.size();
+  if (raw.empty() || ignoring_) return;
   const std::chrono::milliseconds waited(info.tcpi_last_data_recv);
-  if (!tls_) return take_frames({raw.data(), count}, waited);
+  if (!tls_) return take_frames(raw, waited);
   decrypted.clear();
-  tls_->receive({raw.data(), count}, decrypted);
+  tls_->receive(raw, decrypted);
   take_frames(decrypted, waited);
 }
 
@@ -189,7 +262,7 @@ Bytes Connection::next_batch() {
 }
 
 void Connection::write_more() {
-  if (!started_ || closed_ || !writing_.empty()) return;
+  if (!started_ || closed_ || lent_ || !writing_.empty()) return;
   try {
     writing_ = next_batch();
   } catch (const Error& error) {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/bytes.hpp"
 #include "base/error.hpp"
@@ -41,6 +42,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
     std::function<bool()> wants_more = [] { return true; };    // See resume_reading().
     // For a server, in place of start()'s `tls`. It is called when the first bytes have come.
     std::function<std::unique_ptr<TlsSession>(Socket&)> choose_tls = nullptr;
+    // For a server. It has `work` done on another thread, which then reads and decrypts the middle
+    // of a large frame. That never blocks.
+    std::function<void(std::function<void()> work)> read_elsewhere = nullptr;
   };
 
   Connection(Socket socket, uint64_t& bytes_sent, Callbacks callbacks)
@@ -88,6 +92,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
     size_t done = 0;
   };
 
+  void on_readable();
+  void go_on(const std::optional<Error>& failure);
+  BytesView read_some(size_t most_bytes);
+  size_t middle_bytes() const;
+  bool is_worth_lending();
+  void lend();
+  uint64_t read_middle();
   void read_available();
   void take_frames(BytesView plain, Duration waited);
   void write_more();
@@ -102,6 +113,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool closed_ = false;
 
   bool reading_ = false;
+  // Another thread has the socket's input, `tls_` and `payload_`. Until it is done, nothing is
+  // encrypted, and the socket stays open, or its number could be given to another file.
+  bool lent_ = false;
   bool ignoring_ = false;
   Duration waited_{};
   uint64_t bytes_received_ = 0;

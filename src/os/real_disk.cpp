@@ -8,11 +8,15 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <mutex>
 
+#include "base/container.hpp"
 #include "base/fd.hpp"
 #include "base/files.hpp"
+#include "base/limits.hpp"
 #include "base/text.hpp"
 #include "os/offload.hpp"
+#include "os/thread_pool.hpp"
 
 namespace tickrec::os {
 namespace {
@@ -53,10 +57,29 @@ Duration wait_for_a_core() {
   return std::chrono::nanoseconds(std::strtoull(after_time_run, nullptr, 10));
 }
 
+// Starting writeback takes a tenth of a second for each gigabyte, and blocks while the device's
+// queue is full. So it has a thread, and not one that a sync may need.
+class Writeback {
+ public:
+  // Does it on the spot if there is no core to spare. Any thread may call it.
+  void start(std::function<void()> work) {
+    static const bool kHasCoreToSpare = usable_cores() >= 2;
+    if (!kHasCoreToSpare) return work();
+    const std::scoped_lock lock(mutex_);
+    if (!thread_) thread_.emplace(1);
+    thread_->run(std::move(work));
+  }
+
+ private:
+  std::mutex mutex_;
+  std::optional<ThreadPool> thread_;
+};
+
 class RealFile : public File, public std::enable_shared_from_this<RealFile> {
  public:
-  RealFile(Loop& loop, Path path, int flags)
+  RealFile(Loop& loop, Path path, int flags, std::weak_ptr<Writeback> writeback = {})
       : loop_(loop),
+        writeback_(std::move(writeback)),
         path_(std::move(path)),
         fd_(checked_reading(::open(path_.c_str(), flags | O_CLOEXEC, 0600), "open", path_)) {}
   RealFile(Loop& loop, Path path, Fd fd)
@@ -101,7 +124,15 @@ class RealFile : public File, public std::enable_shared_from_this<RealFile> {
 
   // Without a wait flag this consumes no write error, so sync() still reports each one.
   void start_writeback(uint64_t offset, uint64_t size) override {
-    ::sync_file_range(fd(), offset, size, SYNC_FILE_RANGE_WRITE);
+    constexpr uint64_t kWorthAThreadBytes = 256 * limits::kKiB;
+    // A file that is removed meanwhile must give its space back at once.
+    const auto work = [file = weak_from_this(), offset, size] {
+      if (const auto open = file.lock())
+        ::sync_file_range(open->fd(), offset, size, SYNC_FILE_RANGE_WRITE);
+    };
+    const std::shared_ptr<Writeback> writeback = writeback_.lock();
+    if (writeback == nullptr || size < kWorthAThreadBytes) return work();
+    writeback->start(work);
   }
 
   // The kernel forgets only whole folios, so the range is widened to the largest that there are.
@@ -137,6 +168,7 @@ class RealFile : public File, public std::enable_shared_from_this<RealFile> {
   }
 
   Loop& loop_;
+  const std::weak_ptr<Writeback> writeback_;
   const Path path_;
   const Fd fd_;
   std::atomic<Duration> time_of_last_sync_{};
@@ -148,7 +180,7 @@ class RealDisk : public Disk {
 
   std::shared_ptr<File> open(const Path& path, IfMissing if_missing) override {
     const int flags = O_RDWR | (if_missing == IfMissing::kCreate ? O_CREAT : 0);
-    return std::make_shared<RealFile>(loop_, path, flags);
+    return std::make_shared<RealFile>(loop_, path, flags, writeback_);
   }
 
   std::shared_ptr<File> open_to_read(const Path& path) override {
@@ -198,6 +230,7 @@ class RealDisk : public Disk {
 
  private:
   Loop& loop_;
+  const std::shared_ptr<Writeback> writeback_ = std::make_shared<Writeback>();
 };
 
 }  // namespace

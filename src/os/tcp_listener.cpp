@@ -2,6 +2,7 @@
 #include <boost/asio/io_context.hpp>
 #include <list>
 
+#include "base/container.hpp"
 #include "base/limits.hpp"
 #include "base/log.hpp"
 #include "base/text.hpp"
@@ -9,6 +10,7 @@
 #include "os/scope.hpp"
 #include "os/server_tls.hpp"
 #include "os/tcp_network.hpp"
+#include "os/thread_pool.hpp"
 
 namespace tickrec::os {
 namespace {
@@ -22,6 +24,13 @@ constexpr uint64_t kGreetingBytes = 4 * limits::kKiB;
 // Past either of these, a connection is not read until its answers drain.
 constexpr size_t kCallsInProgress = 256;
 constexpr uint64_t kQueuedReplyBytes = limits::kMessageBytes;
+
+// They are not the loop's other threads, which a stalled disk can all hold up. Each reads over a
+// gigabyte a second.
+size_t reader_threads() {
+  constexpr size_t kMost = 3;
+  return std::min(static_cast<size_t>(usable_cores()) / 2, kMost);
+}
 
 // Returns the token in a greeting.
 std::string read_greeting(uint32_t id, BytesView greeting) {
@@ -106,11 +115,16 @@ class TcpNetwork::TcpListener : public Listener {
               return client.in_progress < kCallsInProgress &&
                      client.connection->queued_bytes() < kQueuedReplyBytes;
             },
-            std::bind_front(&ServerTls::open, &tls_)});
+            std::bind_front(&ServerTls::open, &tls_), read_elsewhere()});
     client.greeting_deadline =
         network_.loop_.after(kGreetingTimeout, [this, place] { drop(place); });
     client.connection->limit_frames(kGreetingBytes);
     client.connection->start(nullptr);
+  }
+
+  std::function<void(std::function<void()>)> read_elsewhere() {
+    if (reader_threads_ == 0) return nullptr;
+    return [this](std::function<void()> work) { readers_.run(std::move(work)); };
   }
 
   void drop(Place place) {
@@ -159,6 +173,8 @@ class TcpNetwork::TcpListener : public Listener {
   Service& service_;
   tcp::acceptor acceptor_;
   ServerTls tls_;
+  const size_t reader_threads_ = reader_threads();
+  ThreadPool readers_{reader_threads_};
   std::list<std::shared_ptr<Client>> clients_;
   Timer retry_;
   const std::shared_ptr<bool> alive_ = std::make_shared<bool>();

@@ -19,6 +19,8 @@ class Hashers {
  private:
   os::Loop& loop_;
   const size_t threads_;
+  const size_t most_taken_;
+  os::Turnstile taken_;  // It only counts them.
   os::Turnstile turns_;
 };
 
