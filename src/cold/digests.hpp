@@ -20,4 +20,14 @@ inline Bytes hmac_sha256(BytesView key, BytesView text) {
   return digest;
 }
 
+// Only for S3, which asks for it. Nothing here trusts it.
+inline Bytes md5(BytesView content) {
+  constexpr size_t kBytes = 16;
+  Bytes digest(kBytes, '\0');
+  os::openssl::check(EVP_Q_digest(nullptr, "MD5", "-fips", content.data(), content.size(),
+                                  reinterpret_cast<unsigned char*>(digest.data()), nullptr) == 1,
+                     "compute an MD5");
+  return digest;
+}
+
 }  // namespace tickrec::cold

@@ -45,7 +45,7 @@ std::shared_ptr<Bucket> open_bucket(os::RealHost& real, http::Client& client,
   }
   S3Place parsed = parse_s3_place(place, variable({"AWS_REGION", "AWS_DEFAULT_REGION"}),
                                   variable({"AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"}));
-  return std::make_shared<S3Bucket>(real.loop(), client, std::move(parsed), key_from(key));
+  return std::make_shared<S3Bucket>(real.host(), client, std::move(parsed), key_from(key));
 }
 
 }  // namespace tickrec::cold

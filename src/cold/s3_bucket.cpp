@@ -5,9 +5,12 @@
 #include <sstream>
 
 #include "base/text.hpp"
+#include "cold/digests.hpp"
 #include "format/object.hpp"
 #include "http/client/url.hpp"
+#include "os/budget.hpp"
 #include "os/offload.hpp"
+#include "os/secrets.hpp"
 
 namespace tickrec::cold {
 namespace {
@@ -19,6 +22,8 @@ constexpr os::Duration kLongestCall = 2min;
 constexpr std::chrono::seconds kLongestStall = 10s;
 constexpr size_t kMostKeysInReply = 1000;
 constexpr size_t kMostQuoted = 200;
+constexpr int kMostRepeats = 3;
+constexpr os::Duration kFirstPause = 100ms;  // At most. Each later one may be twice as long.
 
 // Empty if it is no XML.
 Xml parse_xml(const Bytes& body) {
@@ -34,6 +39,12 @@ Xml parse_xml(const Bytes& body) {
 
 std::string code_of(const http::Reply& reply) {
   return parse_xml(reply.body).get<std::string>("Error.Code", "");
+}
+
+bool asks_for_repeat(const http::Reply& reply) {
+  if (reply.status == 400) return code_of(reply) == "RequestTimeout";
+  if (reply.status == 409) return code_of(reply) == "ConditionalRequestConflict";
+  return reply.status == 429 || reply.status == 500 || (reply.status >= 502 && reply.status <= 504);
 }
 
 void require_ok(const http::Reply& reply) {
@@ -112,16 +123,28 @@ os::Task<http::Reply> S3Bucket::send(S3Request request, Bytes body) {
                   .is_direct = true};
   if (!request.query.empty()) call.url += "?" + http::form_encode(request.query);
   const auto shared = std::make_shared<Bytes>(std::move(body));
-  auto hashing = [shared] { return format::object_id(*shared).hex(); };
+  auto hashing = [shared] { return std::pair(format::object_id(*shared).hex(), md5(*shared)); };
+  std::pair<std::string, Bytes> digests;
   if (shared->empty()) {
-    request.body_sha256 = hashing();
+    digests = hashing();
   } else {
-    request.body_sha256 = co_await os::offload(loop_, std::move(hashing));
+    digests = co_await os::offload(host_.loop, std::move(hashing));
   }
+  request.body_sha256 = digests.first;
+  // A bucket that locks its objects refuses an upload without it.
+  if (request.method == "PUT") request.headers["content-md5"] = os::to_base64(digests.second);
   call.body = std::move(*shared);
   request.headers["host"] = place_.host;
-  call.headers = signed_headers(request, key_, place_.region, loop_.unix_ms());
-  co_return co_await client_.send(std::move(call));
+  for (int repeats = 0;; ++repeats) {
+    call.headers = signed_headers(request, key_, place_.region, host_.loop.unix_ms());
+    os::Task<http::Reply> sending = client_.send(call);
+    http::Reply reply = co_await sending;
+    if (reply.ok()) host_.budget.note_answer();
+    if (repeats == kMostRepeats || !asks_for_repeat(reply)) co_return reply;
+    const os::Duration pause = kFirstPause * (1 << repeats);
+    co_await os::sleep(host_.loop, pause - host_.random.up_to(pause / 2));
+    co_await host_.budget.wait_to_retry();
+  }
 }
 
 os::Task<std::optional<Bytes>> S3Bucket::get(std::string name) {

@@ -2,6 +2,7 @@
 
 #include "cold/bucket.hpp"
 #include "cold/s3_signing.hpp"
+#include "os/host.hpp"
 
 namespace tickrec::cold {
 
@@ -17,11 +18,13 @@ struct S3Place {
 // What it leaves out comes from the two defaults, which may be empty. Throws kInvalid.
 S3Place parse_s3_place(std::string_view url, std::string region, std::string endpoint);
 
+// S3 fails a small part of all requests, and expects them to be made again. So each is, a few
+// times, if the store's answer says that.
 class S3Bucket : public Bucket {
  public:
-  // `client` must outlive it.
-  S3Bucket(os::Loop& loop, http::Client& client, S3Place place, S3Key key)
-      : loop_(loop), client_(client), place_(std::move(place)), key_(std::move(key)) {}
+  // `host` and `client` must outlive it.
+  S3Bucket(os::Host& host, http::Client& client, S3Place place, S3Key key)
+      : host_(host), client_(client), place_(std::move(place)), key_(std::move(key)) {}
 
   os::Task<std::optional<Bytes>> get(std::string name) override;
   os::Task<bool> has(std::string name) override;
@@ -34,7 +37,7 @@ class S3Bucket : public Bucket {
   S3Request request_for(std::string method, std::string_view name) const;
   os::Task<http::Reply> send(S3Request request, Bytes body);
 
-  os::Loop& loop_;
+  os::Host& host_;
   http::Client& client_;
   const S3Place place_;
   const S3Key key_;

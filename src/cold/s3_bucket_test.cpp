@@ -55,6 +55,7 @@ TEST(S3Place, IsReadAsPeopleWriteIt) {
 struct S3 : testing::Test, http::Client {
   os::Task<http::Reply> send(http::Call call) override {
     urls.push_back(call.url);
+    last = call;
     http::Reply reply = replies.at(0);
     replies.pop_front();
     co_return reply;
@@ -63,10 +64,11 @@ struct S3 : testing::Test, http::Client {
 
   std::deque<http::Reply> replies;
   std::vector<std::string> urls;
+  http::Call last;
   sim::Universe universe;
   sim::Process process{universe, "one"};
   S3Bucket bucket{
-      process.host().loop, *this, parse_s3_place("s3://b/p", "", "http://store"), {"id", "secret"}};
+      process.host(), *this, parse_s3_place("s3://b/p", "", "http://store"), {"id", "secret"}};
 };
 
 TEST_F(S3, AFileIsMissingOnlyIfTheStoreSaysThatOfTheFile) {
@@ -78,6 +80,27 @@ TEST_F(S3, AFileIsMissingOnlyIfTheStoreSaysThatOfTheFile) {
     will_reply(404, body);
     EXPECT_THROW(process.run(bucket.has("f")), Error);
   }
+}
+
+TEST_F(S3, ARequestIsRepeatedIfTheStoreAsksForThat) {
+  will_reply(500, "<Error><Code>InternalError</Code></Error>");
+  will_reply(503, "<Error><Code>SlowDown</Code></Error>");
+  will_reply(409, "<Error><Code>ConditionalRequestConflict</Code></Error>");
+  will_reply(200, "");
+  process.run(bucket.put("f", "abc", Bucket::IfThere::kLeave));
+  EXPECT_TRUE(replies.empty());
+  EXPECT_EQ(last.body, "abc");
+  EXPECT_EQ(last.headers["content-md5"], "kAFQmDzST7DWlj99KOF/cg==");
+}
+
+TEST_F(S3, ARequestIsNotRepeatedForEverNorAfterARefusal) {
+  for (int i = 0; i < 4; ++i) will_reply(503, "");
+  EXPECT_THROW(process.run(bucket.get("f")), Error);
+  for (const int status : {400, 403, 409, 507}) {
+    will_reply(status, "<Error><Code>Other</Code></Error>");
+    EXPECT_THROW(process.run(bucket.get("f")), Error);
+  }
+  EXPECT_EQ(urls.size(), 8);
 }
 
 // A pack is deleted on the strength of an empty listing.
