@@ -168,11 +168,17 @@ void Database::execute(const char* sql) {
 
 sqlite3_stmt* Database::prepare(const char* sql) {
   if (has_failed_) return nullptr;
-  sqlite3_stmt*& statement = statements_[sql];
-  if (statement == nullptr && sqlite3_prepare_v3(connection_, sql, -1, SQLITE_PREPARE_PERSISTENT,
-                                                 &statement, nullptr) != SQLITE_OK)
+  // One whose rows are being read would ignore new arguments, and give the rest of those rows.
+  for (auto [known, end] = statements_.equal_range(sql); known != end; ++known) {
+    if (sqlite3_stmt_busy(known->second) == 0) return known->second;
+  }
+  sqlite3_stmt* statement = nullptr;
+  if (sqlite3_prepare_v3(connection_, sql, -1, SQLITE_PREPARE_PERSISTENT, &statement, nullptr) !=
+      SQLITE_OK) {
     note_failure();
-  return statement;
+    return nullptr;
+  }
+  return statements_.emplace(sql, statement)->second;
 }
 
 void Database::note_failure() {

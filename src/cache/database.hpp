@@ -84,7 +84,7 @@ class Database {
   const char* schema_;
   size_t cache_bytes_;
   sqlite3* connection_ = nullptr;
-  std::unordered_map<const char*, sqlite3_stmt*> statements_;
+  std::unordered_multimap<const char*, sqlite3_stmt*> statements_;
   bool has_failed_ = false;
   uint64_t changes_written_ = 0;
   os::Time last_failure_ = os::Time::min();

@@ -68,6 +68,21 @@ TEST_F(DatabaseTest, ARestartFindsWhatWasSavedAndNothingLater) {
   EXPECT_EQ(round(), 1);
 }
 
+TEST_F(DatabaseTest, AQueryMayBeMadeAgainWhileItsRowsAreBeingRead) {
+  write(1);
+  const auto from = [this](int64_t id) {
+    return database->query("SELECT id FROM rows WHERE id >= ?", id);
+  };
+  auto outer = from(0);
+  for (int64_t id = 0; id < 3; ++id) {
+    ASSERT_TRUE(outer.next());
+    EXPECT_EQ(outer.number(0), id);
+    auto inner = from(100 + id);
+    ASSERT_TRUE(inner.next());
+    EXPECT_EQ(inner.number(0), 100 + id);
+  }
+}
+
 TEST_F(DatabaseTest, APowerCutLeavesTheLastSaveOrTheOneUnderWay) {
   int64_t begun = 0;
   for (int cut = 0; cut < 100; ++cut) {
