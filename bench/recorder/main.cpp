@@ -23,6 +23,7 @@ constexpr const char* kUsage =
     "usage: recorder-load stream ROOMS SECONDS LOG_BYTES BASE_BYTES MARKS_PER_SECOND\n"
     "       recorder-load fill BYTES [MESSAGE_BYTES]\n"
     "       recorder-load marks COUNT RUNS HOLDS\n"
+    "       recorder-load worlds COUNT BYTES\n"
     "TICKREC_RECORDERS names the recorders, and each gets everything.\n";
 
 constexpr uint64_t kStepsPerSecond = 30;
@@ -91,6 +92,15 @@ class Load {
               hold(room, id, number == 0 ? format::Hold::WINDOW : format::Hold::AFTERMATH, 500));
       }
       co_await tasks_.join();
+    }
+  }
+
+  // Marks that share nothing, each with a base of `bytes`.
+  os::Task<> worlds(uint64_t count, size_t bytes) {
+    for (uint64_t made = 0; made < count; ++made) {
+      Room room;
+      co_await begin(room, bytes);
+      co_await hold(room, host_.random.id<MarkId>(), format::Hold::WINDOW, 500);
     }
   }
 
@@ -216,6 +226,8 @@ int run(const std::vector<std::string>& words) {
     real.run(load.fill(number(1), words.size() == 3 ? number(2) : 4'000'000));
   } else if (words.size() == 4 && words[0] == "marks") {
     real.run(load.marks(number(1), number(2), number(3)));
+  } else if (words.size() == 3 && words[0] == "worlds") {
+    real.run(load.worlds(number(1), number(2)));
   } else {
     std::cerr << kUsage;
     return 2;
