@@ -7,6 +7,7 @@
 #include <fcntl.h>
 #include <signal.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -40,6 +41,7 @@ constexpr uint64_t kMarksInSession = 2;
 constexpr size_t kHoldsOfMark = 4;
 constexpr uint64_t kBudgetBytes = 1'000'000'000'000'000;
 constexpr uint32_t kSegmentBytes = 32 << 20;
+constexpr double kLongestListingS = 300;
 
 struct Plan {
   std::string folder;
@@ -47,6 +49,37 @@ struct Plan {
   size_t rooms = 100;
   size_t recorded = 400;
   int restarts = 3;
+};
+
+// A sparse segment reads as one that is full of sound entries, so that the scrub has its true work.
+class SparseSegment final : public os::File {
+ public:
+  explicit SparseSegment(SegmentId id) : id_(id) {}
+
+  uint64_t size() override { return kSegmentBytes; }
+  Bytes read(uint64_t offset, size_t size) override {
+    constexpr uint32_t kEntryBytes = 32 << 10;
+    const Bytes payload(kEntryBytes - kEntryHeaderBytes, '.');
+    const uint64_t end = std::min<uint64_t>(offset + size, kSegmentBytes);
+    Bytes entries;
+    for (uint64_t at = offset - offset % kEntryBytes; at < end; at += kEntryBytes)
+      entries += encode_entry(id_, at, EntryKind::kObject, {payload});
+    return offset < end ? entries.substr(offset % kEntryBytes, end - offset) : "";
+  }
+  void forget_cached(uint64_t, uint64_t) override {}
+
+  void write(uint64_t, BytesView) override { refuse(); }
+  void truncate(uint64_t) override { refuse(); }
+  void allocate(uint64_t, uint64_t) override { refuse(); }
+  void discard(uint64_t, uint64_t) override { refuse(); }
+  void start_writeback(uint64_t, uint64_t) override { refuse(); }
+  os::Task<> sync() override { refuse(); }
+  bool try_lock() override { refuse(); }
+
+ private:
+  [[noreturn]] static void refuse() { fail(Cause::kSystem, "it was opened only to be read"); }
+
+  SegmentId id_;
 };
 
 // The sparse files would otherwise seem to fill the disk, and be evicted.
@@ -58,6 +91,11 @@ class RoomyDisk final : public os::Disk {
     return disk_.open(path, if_missing);
   }
   std::shared_ptr<os::File> open_to_read(const os::Path& path) override {
+    const auto name = Segment::Name::parse(path.filename().native());
+    struct stat status{};
+    if (name && ::stat(path.c_str(), &status) == 0 && status.st_size == kSegmentBytes &&
+        status.st_blocks == 0)
+      return std::make_shared<SparseSegment>(name->id);
     return disk_.open_to_read(path);
   }
   std::vector<std::string> list(const os::Path& folder) override { return disk_.list(folder); }
@@ -331,8 +369,7 @@ os::Task<> restart(os::Host& host, const Plan& plan, os::Address address, MarkId
   }
   const uint64_t bytes = co_await fetch_mark(host, address, oldest);
   const double served_s = seconds();
-  // After 20 s the scrub would find the sparse files.
-  while (!has_all && seconds() < served_s + 18) co_await os::sleep(host.loop, 10ms);
+  while (!has_all && seconds() < kLongestListingS) co_await os::sleep(host.loop, 10ms);
   fmt::print(
       "{:.2f} TB: {} holds {}listed by {:.1f} s; the oldest mark's {:.1f} MB served in "
       "{:.2f} s; {:.0f} MB of memory at most\n",
