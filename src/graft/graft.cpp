@@ -108,6 +108,10 @@ Graft::Parts::Parts(const types::Program& recorded_program, const types::Program
   changes_anything = !changes->are_none() || options.moves_all_code;
   may_change_step_0 = changes->may_affect_step_0();
   changes_only_assets = changes->are_only_to_assets();
+  // The checks of a large build take seconds, and so does its link.
+  const bool is_large = patched.file().bytes().size() >= SharedBytes::kLargeBytes;
+  auto linking = std::async(is_large ? std::launch::async : std::launch::deferred,
+                            [&] { return SharedBytes::for_processes(relink(*placement)); });
   check_globals(*placement, *changes, options.afresh, findings);
   // With the same code and constants, other names for the same bytes make no difference.
   if (changes_anything) {
@@ -121,7 +125,7 @@ Graft::Parts::Parts(const types::Program& recorded_program, const types::Program
   }
   findings.obstacles = in_order(std::move(findings.obstacles));
   try {
-    if (findings.obstacles.empty()) library = SharedBytes::for_processes(relink(*placement));
+    if (findings.obstacles.empty()) library = linking.get();
   } catch (const Error& error) {
     if (error.cause() != Cause::kRefused) throw;
     findings.obstacles.push_back(

@@ -123,15 +123,17 @@ void describe_frame(Dwarf_CFI* frames, const CallSite& call, Place& place) {
 
 std::vector<CallSite> calls_towards_results(const elf::File& library, const Code& code) {
   using Function = const elf::Symbol*;
-  std::multimap<Function, const Instruction*> ways_in;
+  using Way = std::pair<Function, const Instruction*>;
+  std::vector<Way> ways_in;
   std::vector<Function> next;
   for (const Instruction& instruction : code) {
     if (instruction.asks != Asks::kNothing) next.push_back(library.symbol_at(instruction.address));
     if (instruction.target == 0) continue;
     const Function target = library.symbol_at(instruction.target);
     if (instruction.flow == Flow::kCall || target != library.symbol_at(instruction.address))
-      ways_in.emplace(target, &instruction);
+      ways_in.emplace_back(target, &instruction);
   }
+  std::ranges::sort(ways_in);
   std::vector<CallSite> calls;
   std::set<Function> seen{nullptr};
   for (size_t depth = 1; depth <= kMostCallers; ++depth) {
@@ -140,8 +142,8 @@ std::vector<CallSite> calls_towards_results(const elf::File& library, const Code
       const Function function = level.back();
       level.pop_back();
       if (!seen.insert(function).second) continue;
-      for (auto [way, end] = ways_in.equal_range(function); way != end; ++way) {
-        const Instruction& from = *way->second;
+      for (const Way& way : std::ranges::equal_range(ways_in, function, {}, &Way::first)) {
+        const Instruction& from = *way.second;
         (from.flow == Flow::kCall ? next : level).push_back(library.symbol_at(from.address));
         if (from.flow == Flow::kCall) calls.push_back({from.address, from.end()});
       }

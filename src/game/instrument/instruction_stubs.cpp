@@ -109,6 +109,7 @@ InstructionStubs::InstructionStubs(const elf::File& library)
     if (bytes_of(runs_[index]) < kJumpBytes) add_host(index, is_taken);
   }
   unmovable_.insert(unmovable_.end(), code_.doubtful().begin(), code_.doubtful().end());
+  if (!runs_.empty() || !unmovable_.empty()) calls_ = calls_towards_results(library, code_);
 }
 
 uint64_t InstructionStubs::bytes_of(const Run& run) const {
@@ -169,9 +170,8 @@ InstructionStubs::Room InstructionStubs::room_needed() const {
   const uint64_t count = std::ranges::count_if(
       code_, [this](const Instruction& instruction) { return needs_stub(instruction); });
   if (count == 0 && unmovable_.empty()) return {};
-  return {
-      kMostStubBytes * std::max<uint64_t>(count, 1),
-      bytes_of_places(kMostCallsInStub * count + calls_towards_results(library_, code_).size())};
+  return {kMostStubBytes * std::max<uint64_t>(count, 1),
+          bytes_of_places(kMostCallsInStub * count + calls_.size())};
 }
 
 Bytes InstructionStubs::insert() const {
@@ -185,7 +185,7 @@ Bytes InstructionStubs::insert() const {
     std::ranges::copy(bytes, &image[library_.from(address).data() - library_.bytes().data()]);
   };
   Assembler stubs(room->address);
-  std::vector<CallSite> calls = calls_towards_results(library_, code_);
+  std::vector<CallSite> calls = calls_;
   for (const Run& run : runs_) {
     if (!is_unmovable(run)) put(code_[run.first].address, Bytes(bytes_of(run), kNop));
   }

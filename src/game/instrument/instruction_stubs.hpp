@@ -49,6 +49,7 @@ class InstructionStubs {
   std::vector<bool> is_jumped_to_;
   std::set<uint64_t> spins_, merges_;
   std::vector<Run> runs_;
+  std::vector<CallSite> calls_;  // That lead to an instruction which asks.
   std::vector<uint64_t> unmovable_;
 };
 

@@ -3,6 +3,7 @@
 #include <elf.h>
 
 #include <algorithm>
+#include <bit>
 #include <map>
 
 #include "base/error.hpp"
@@ -11,7 +12,7 @@
 namespace tickrec::marks {
 namespace {
 
-constexpr uint64_t kStretchBytes = 16;
+constexpr uint64_t kStretchBytes = 64;
 constexpr uint64_t kShortInstructionBytes = 3;  // Compilers' have 4 on average.
 
 elf::Segment code_segment(const elf::File& library, Code::Extent extent) {
@@ -45,11 +46,39 @@ Code::Code(const elf::File& library, Extent extent)
 }
 
 void Code::index_instructions() {
-  firsts_.clear();
-  for (uint32_t index = 0; index < instructions_.size(); ++index) {
-    const uint64_t address = instructions_[index].address;
-    if (contains(address)) firsts_.resize((address - segment_.address) / kStretchBytes + 1, index);
+  stretches_.assign(segment_.data.size() / kStretchBytes + 1, {});
+  for (uint64_t least = 0; const Instruction& instruction : instructions_) {
+    const uint64_t offset = instruction.address - segment_.address;
+    if (offset < least || !contains(instruction.address)) return stretches_.clear();
+    stretches_[offset / kStretchBytes].starts |= uint64_t{1} << offset % kStretchBytes;
+    least = offset + 1;
   }
+  for (uint64_t count = 0; Stretch & stretch : stretches_) {
+    stretch.earlier = count;
+    count += std::popcount(stretch.starts);
+  }
+}
+
+size_t Code::count_before(uint64_t address) const {
+  if (stretches_.empty())
+    return std::ranges::lower_bound(instructions_, address, {}, &Instruction::address) - begin();
+  if (!contains(address)) return address < segment_.address ? 0 : size();
+  const uint64_t offset = address - segment_.address;
+  const auto [starts, earlier] = stretches_[offset / kStretchBytes];
+  return earlier + std::popcount(starts & ((uint64_t{1} << offset % kStretchBytes) - 1));
+}
+
+const Instruction* Code::covering(uint64_t address) const {
+  const size_t after = count_before(address + 1);
+  return after > 0 && address < instructions_[after - 1].end() ? &instructions_[after - 1]
+                                                               : nullptr;
+}
+
+void Code::add_instructions(const std::map<uint64_t, Instruction>& more) {
+  for (const auto& [address, instruction] : more) instructions_.push_back(instruction);
+  std::ranges::inplace_merge(instructions_, instructions_.end() - std::ssize(more), {},
+                             &Instruction::address);
+  index_instructions();
 }
 
 void Code::read_symbols_and_pointers(const elf::File& library) {
@@ -118,22 +147,12 @@ void Code::add_unsized(const elf::File& library) {
   if (std::ranges::all_of(unsized,
                           [](const auto& one) { return one.second.asks == Asks::kNothing; }))
     return;
-  for (const auto& [address, instruction] : unsized) instructions_.push_back(instruction);
-  std::ranges::sort(instructions_, {}, &Instruction::address);
-  index_instructions();
+  add_instructions(unsized);
 }
 
 std::optional<size_t> Code::find(uint64_t address) const {
-  if (const uint64_t stretch = (address - segment_.address) / kStretchBytes;
-      stretch < firsts_.size()) {
-    for (size_t index = firsts_[stretch]; index < size() && (*this)[index].address <= address;
-         ++index) {
-      if ((*this)[index].address == address) return index;
-    }
-  }
-  const auto found = std::ranges::lower_bound(instructions_, address, {}, &Instruction::address);
-  if (found == end() || found->address != address) return std::nullopt;
-  return found - begin();
+  const size_t index = count_before(address);
+  return index < count_before(address + 1) ? std::optional(index) : std::nullopt;
 }
 
 size_t Code::index_of(uint64_t address) const {

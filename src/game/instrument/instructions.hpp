@@ -51,9 +51,12 @@ class Code {
   std::optional<size_t> find(uint64_t address) const;
   // The same, but throws kRefused if there is none.
   size_t index_of(uint64_t address) const;
+  // Null if no instruction has that byte.
+  const Instruction* covering(uint64_t address) const;
 
  private:
   void index_instructions();
+  void add_instructions(const std::map<uint64_t, Instruction>& more);
   void read_symbols_and_pointers(const elf::File& library);
   void decode_whole(const elf::File& library);
   std::set<uint64_t> decode_parts(const elf::File& library);
@@ -61,7 +64,7 @@ class Code {
   void find_unfollowed(std::set<uint64_t> parts);
   void require_data_between(const elf::File& library) const;
   bool points_inside(const Instruction& one) const;
-  const Instruction* covering(uint64_t address) const;
+  size_t count_before(uint64_t address) const;
   std::span<const Instruction> part_around(uint64_t address) const;
   uint64_t part_of(uint64_t address) const;
   void decode_functions(const elf::File& library);
@@ -70,8 +73,13 @@ class Code {
   Extent extent_;
   elf::Segment segment_;
   std::vector<Instruction> instructions_;
-  // For each stretch of the segment: the first instruction from there on. It is only a guess.
-  std::vector<uint32_t> firsts_;
+  // For each 64 bytes of the segment. A search of the instructions themselves would miss the cache
+  // at each look. It is empty unless they all start there, one after another.
+  struct Stretch {
+    uint64_t starts = 0;   // A bit for each byte at which an instruction does.
+    uint64_t earlier = 0;  // How many lie before it.
+  };
+  std::vector<Stretch> stretches_;
   std::vector<uint64_t> doubtful_, stored_pointers_;
   std::set<uint64_t> functions_, unfollowed_;
   std::map<uint64_t, uint64_t> objects_;  // With their sizes.

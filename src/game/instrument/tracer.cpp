@@ -69,6 +69,7 @@ bool Tracer::holds_an_operand(const std::vector<Instruction>& run) const {
 
 bool Tracer::is_free(uint64_t address, uint64_t bytes) const {
   const uint64_t last = address + bytes - 1;
+  if (known_.find(address)) return false;  // Nearly all are, and this is the quickest way to tell.
   const auto after = found_.upper_bound(last);
   const auto known = std::ranges::upper_bound(known_, last, {}, &Instruction::address);
   return known_.contains(address) && known_.contains(last) &&

@@ -60,15 +60,10 @@ bool Code::points_inside(const Instruction& one) const {
          !(next && instructions_[*next].target == spin_counter_);
 }
 
-const Instruction* Code::covering(uint64_t address) const {
-  const auto after = std::ranges::upper_bound(instructions_, address, {}, &Instruction::address);
-  return after != begin() && address < std::prev(after)->end() ? &*std::prev(after) : nullptr;
-}
-
 std::span<const Instruction> Code::part_around(uint64_t address) const {
   const auto next = parts_.upper_bound(address);
-  return {std::ranges::lower_bound(instructions_, *std::prev(next), {}, &Instruction::address),
-          std::ranges::lower_bound(instructions_, *next, {}, &Instruction::address)};
+  return {instructions_.data() + count_before(*std::prev(next)),
+          instructions_.data() + count_before(*next)};
 }
 
 // Each part is decoded from its start. Returns those that fail.
@@ -125,10 +120,9 @@ void Code::decode_whole(const elf::File& library) {
   if (!traced.empty()) {
     std::erase_if(instructions_,
                   [&](const Instruction& one) { return traced.contains(part_of(one.address)); });
-    Tracer tracer(library, *this);
-    for (const auto& [address, instruction] : tracer.trace()) instructions_.push_back(instruction);
-    std::ranges::sort(instructions_, {}, &Instruction::address);
     index_instructions();
+    Tracer tracer(library, *this);
+    add_instructions(tracer.trace());
   }
   for (const Instruction& instruction : instructions_) {
     if (instruction.target != 0) index_of(instruction.target);

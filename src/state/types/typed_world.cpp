@@ -1,6 +1,7 @@
 #include "state/types/typed_world.hpp"
 
 #include <algorithm>
+#include <unordered_set>
 
 #include "state/types/elements.hpp"
 
@@ -29,6 +30,21 @@ bool embeds(const Type& holder, const Type& member, uint64_t offset) {
                                           std::ranges::any_of(holder.bases, is_there));
 }
 
+std::unordered_set<const Type*> structs_within(const Type& holder) {
+  std::unordered_set<const Type*> found;
+  for (std::vector<const Type*> next{&holder}; !next.empty();) {
+    const Type& type = *next.back();
+    next.pop_back();
+    for (const auto* const parts : {&type.fields, &type.bases}) {
+      for (const Field& part : *parts) {
+        if (part.type->kind == Kind::kStruct && found.insert(part.type).second)
+          next.push_back(part.type);
+      }
+    }
+  }
+  return found;
+}
+
 // One shared name makes it no accident.
 bool has_header(const Type& holder, const Type& header) {
   bool shares_a_name = false;
@@ -47,6 +63,12 @@ bool is_padding(const Type& type, uint64_t offset) {
          std::ranges::none_of(
              type.fields,
              [&](const Field& field) { return offset - field.offset < field.type->size; });
+}
+
+bool has_padding(const Type& type) {
+  return is_padding(type, 0) || std::ranges::any_of(type.fields, [&](const Field& field) {
+           return is_padding(type, field.offset + field.type->size);
+         });
 }
 
 }  // namespace
@@ -185,7 +207,7 @@ std::vector<const Type*> TypedWorld::possible_subclasses(const Type& base, uint6
   const auto [known, is_new] = subclasses_.try_emplace(&base);
   if (is_new) {
     const auto is_first = [&](const Field& one) { return one.offset == 0 && one.type == &base; };
-    for (const auto& [name, type] : types_.records()) {
+    for (const Type* const type : records_around(base)) {
       if (std::ranges::any_of(type->bases, is_first)) known->second.push_back(type);
     }
   }
@@ -197,7 +219,9 @@ std::vector<const Type*> TypedWorld::possible_subclasses(const Type& base, uint6
 
 const std::vector<TypedWorld::Tenant>& TypedWorld::tenants_of(const Type& header) {
   const auto [known, is_new] = tenants_.try_emplace(&header);
-  if (!is_new || header.kind != Kind::kStruct || header.is_polymorphic) return known->second;
+  if (!is_new || header.kind != Kind::kStruct || header.is_polymorphic || header.fields.empty() ||
+      !has_padding(header))
+    return known->second;
   for (const auto& [name, holder] : types_.records()) {
     if (holder->kind != Kind::kStruct || !has_header(*holder, header)) continue;
     for (const Field& field : holder->fields) {
@@ -207,12 +231,23 @@ const std::vector<TypedWorld::Tenant>& TypedWorld::tenants_of(const Type& header
   return known->second;
 }
 
+const std::vector<const Type*>& TypedWorld::records_around(const Type& member) {
+  if (!records_around_) {
+    records_around_.emplace();
+    for (const auto& [name, record] : types_.records()) {
+      for (const Type* const inner : structs_within(*record))
+        (*records_around_)[inner].push_back(record);
+    }
+  }
+  return (*records_around_)[&member];
+}
+
 const std::vector<const Type*>& TypedWorld::holders_of(const Type& member, uint64_t offset) {
   static const std::vector<const Type*> kNone;
   if (member.kind != Kind::kStruct || offset > kFarthestLinkOffset) return kNone;
   const auto [known, is_new] = holders_.try_emplace({&member, offset});
   if (is_new) {
-    for (const auto& [name, type] : types_.records()) {
+    for (const Type* const type : records_around(member)) {
       if (type->size > member.size && embeds(*type, member, offset)) known->second.push_back(type);
     }
   }

@@ -77,6 +77,8 @@ class TypedWorld : public WorldView {
   };
 
   Counts counts_at(uint64_t address);
+  // The catalogue's records that have such a field or base, however deep, in its order.
+  const std::vector<const Type*>& records_around(const Type& member);
   const std::vector<const Type*>& holders_of(const Type& member, uint64_t offset);
 
   const Catalogue& types_;
@@ -84,6 +86,7 @@ class TypedWorld : public WorldView {
   std::unordered_map<uint64_t, Vtable> vtables_;
   std::unordered_map<uint64_t, Counts> counts_;
   std::unordered_map<const Type*, std::vector<const Type*>> subclasses_;
+  std::optional<std::unordered_map<const Type*, std::vector<const Type*>>> records_around_;
   std::unordered_map<const Type*, std::vector<Tenant>> tenants_;
   std::unordered_map<uint64_t, const Type*> callables_;
   std::map<std::pair<const Type*, uint64_t>, std::vector<const Type*>> holders_;
