@@ -87,3 +87,27 @@ On one shared computer at a load of 30 to 50, `bench/reruns/heavy.py scattered` 
 ## The playtest on 100 machines
 
 **The question.** `playtest-30s.toml` has not run since points were striped, and it alone has sweeps. What do its heavy presses take now, and which gates hold? Its targets are for 100 one-core machines.
+
+One run, of feb62c70 with tracing. Every gate held but Tick. 39 rooms left a recorder that the driver had not struck, where 8 may.
+
+| F8-to-rerun, s | G | The must, at 99% | Median | 99% | Presses |
+|---|--:|--:|--:|--:|--:|
+| Scattered: new marks | 3.9 | 4.9 | 6.0 | **14.4** | 102 |
+| A minute later | 3.9 | 4.9 | 3.4 | **10.2** | 6 |
+| Sweeps: new marks | 2.9 | 5.2 | 6.4 | **9.0** | 10 |
+
+The slowest six came within 14 s of each other, and each waited 4 to 9 s for its first world.
+
+**The trace showed a fault in the dealer.** It expects a play that has waited for its world to wait half as long again. All of a press's plays wait for the same shortcut, so when the first had it, the others seemed 4 s away, and were withdrawn.
+They were 0.2 to 1.5 s away. The first then played up to 620 steps where 120 were its part. If two plays awaited one point, each was also withdrawn for the sake of the other.
+
+The simulation of plays had missed this, since its waits ran from each play's own start. A world can now arrive at one time for all. These are its heavy presses on 100 machines, from the command's start, as median, 90% and 99%:
+
+| Seconds until the world has come; then the points | Before | A waiting play stays if it could still help by opening at once |
+|---|--:|--:|
+| 2; 1 | 4.9, 6.1, 7.1 | 4.9, 6.0, 7.1 |
+| 6; 0.5 | 9.9, 12.8, 14.8 | **8.8, 11.3, 12.6** |
+| 0.5; 3 | 4.7, 5.9, 6.8 | 4.7, 5.9, 6.8 |
+
+It costs 2 to 5% more processor time in those rows, and changes neither the burst nor the spike. Two more ideas were tried, in a first model whose waiting plays seemed to stand still.
+Shortening the expected wait once another play has opened gained 3%. Pricing new plays by the longest waits gained nothing. Neither was kept.

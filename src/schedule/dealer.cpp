@@ -483,19 +483,25 @@ void Dealer::look_for_cores(Table& now, double finish, size_t room) {
   if (plan_for(now).finish < finish * kWorthALook) scout_.look_at(std::move(prospects));
 }
 
-// For a play that the plan has no use for. A wait costs nothing, and may end sooner than its worker
-// thinks. One that has begun would often be dealt again once the estimates have wavered back.
+// For a play that the plan has no use for. A wait, for a core or for a world, costs nothing and may
+// end sooner than was thought. One that has begun would often be dealt again once the estimates
+// have wavered back.
 bool Dealer::may_yet_help(const Table& table, const Plan& plan, size_t place) const {
   const Hand& hand = *table.seats[place]->hand;
   const auto is_at_it = [&](const Seat* other) {
-    return other->hand.get() != &hand && other->hand->state() != Progress::WAITING &&
-           other->hand->next() == hand.next();
+    const Hand& rival = *other->hand;
+    if (&rival == &hand || !rival.is_wanted() || rival.next() != hand.next()) return false;
+    // Of two that are opening, the one that has got further stays.
+    if (rival.state() == Progress::OPENING && hand.state() == Progress::OPENING)
+      return rival.cpu() >= hand.cpu();
+    return rival.state() != Progress::WAITING;
   };
   if (course_.is_finished(hand.next()) || std::ranges::any_of(table.seats, is_at_it)) return false;
   if (hand.state() == Progress::WAITING) return waits_for_cores();
   const Runner& runner = table.runners[place];
-  const double finish = runner.lead + (table.legs[hand.next()].work - runner.done) / runner.speed;
-  return finish < kClearlySlower * plan.finishes[hand.next()];
+  const double work = table.legs[hand.next()].work - runner.done;
+  return runner.lead - runner.hold_up + work / runner.speed <
+         kClearlySlower * plan.finishes[hand.next()];
 }
 
 void Dealer::steer(const Table& table, const Plan& plan) {

@@ -210,7 +210,8 @@ Runner Hand::as_runner(double opening, const Leg& next, uint64_t steps_before, d
   } else if (state() == Progress::OPENING) {
     runner.opening = std::max(opening - cpu() - since * speed_, 0.0);
     // Whatever else has held it up may do so again, but may hold up another too.
-    runner.lead += runner.opening / speed_ + std::max(held_up_ / 2, usual_hold_up - held_up_);
+    runner.hold_up = std::max(held_up_ / 2, usual_hold_up - held_up_);
+    runner.lead += runner.opening / speed_ + runner.hold_up;
   } else {
     // Machines differ in what they do with a second.
     const double usual = static_cast<double>(steps()) * step;

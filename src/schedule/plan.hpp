@@ -24,6 +24,7 @@ struct Runner {
   size_t limit = 0;       // It can play none from this one on.
   double lead = 0;        // Until it goes on with its steps.
   double opening = 0;     // The processor time that it needs within that.
+  double hold_up = 0;     // A guessed wait for its holders within that, which may end at any time.
   double done = 0;        // Of the next leg's work.
   double speed = 1;       // How much work it does in a second.
   bool has_begun = true;  // If not, giving its legs to another repeats nothing.

@@ -398,6 +398,15 @@ TEST_F(Dealing, PlaysThatAllWaitForTheirPointsAreNotRaced) {
   EXPECT_EQ(outcome.value()->plays.size(), 4);
 }
 
+TEST_F(Dealing, PlaysThatHaveLongAwaitedTheirPointsStayWhenTheFirstWorldComes) {
+  start_several(4);
+  window.world_comes = (universe.now() + 8s).time_since_epoch();
+  window.between_points = 100ms;
+  begin();
+  EXPECT_LT(finish(), 9600ms);
+  EXPECT_THAT(times_played, Each(1));
+}
+
 TEST_F(Dealing, AfterOneBadSegmentOnlyItAndTheOneBeforeArePlayedAgain) {
   start_several(6);
   meddle = [](size_t first, size_t, PlayedSegment* played) { return first != 3 || !played; };

@@ -92,6 +92,19 @@ int main(int count, char** words) {
   show("ordinary-on-100", {.machines = 100, .presses_in_a_second = 1, .length = 30s});
   show("burst-on-100", {.machines = 100, .presses_in_a_second = 1, .length = 5s, .burst = 50});
   show("heavy-on-100", {.machines = 100, .window = heavy, .presses_in_a_second = 1, .length = 30s});
+  const auto arriving = [&](tickrec::os::Duration world, tickrec::os::Duration points) {
+    return Traffic{.machines = 100,
+                   .window = heavy,
+                   .presses_in_a_second = 1,
+                   .length = 30s,
+                   .without_points = 0,
+                   .to_send_world = world,
+                   .to_send_points = points,
+                   .patched = 0};
+  };
+  show("heavy-arriving", arriving(2s, 1s));
+  show("heavy-late-world", arriving(6s, 500ms));
+  show("heavy-late-points", arriving(500ms, 3s));
   show("spike-on-100",
        {.machines = 100, .window = light, .presses_in_a_second = 1, .burst = 150, .patched = 0});
 }

@@ -57,6 +57,9 @@ class Fleet {
   double between(double least, double most) {
     return std::uniform_real_distribution(least, most)(random());
   }
+  os::Duration about(os::Duration mean) {
+    return std::chrono::ceil<os::Duration>(mean * between(0.5, 1.5));
+  }
   sim::Packets::Machine& packets(const std::string& name) {
     return universe_.wires.packets()->machine(name);
   }
@@ -109,6 +112,10 @@ class Fleet {
     for (int holder = 0; holder < 3; ++holder) burden_any(traffic_.for_holder);
     Window window = traffic_.window;
     window.name = desk;
+    if (traffic_.to_send_world > 0s) {
+      window.world_comes = (universe_.now() + about(traffic_.to_send_world)).time_since_epoch();
+      window.between_points = about(traffic_.to_send_points) / window.segments;
+    }
     const double took = co_await run_command(window);
     (is_in_burst ? figures_.in_burst : figures_.ordinary).push_back(took);
     if (!random().chance(traffic_.patched)) co_return;

@@ -15,6 +15,8 @@ struct Traffic {
   unsigned burst = 0;             // Within the third second.
   double with_late_points = 0.1;  // They come after 0.5 to 1.5 s, and others within 0.1 to 0.4.
   double without_points = 0.05;
+  // On average, as in heavy rooms: until the first world has arrived, and then all the points.
+  os::Duration to_send_world{}, to_send_points{};
   double patched = 0.3;     // A play of twice the length, which cannot be split, follows these.
   double starved = 0.02;    // Of the machines. They have a twentieth of a core, and do not know.
   bool overstates = false;  // Every worker claims a whole core.

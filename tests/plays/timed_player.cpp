@@ -11,6 +11,7 @@ using protocol::Query;
 
 constexpr os::Duration kTimeForAPacket = 130us;
 constexpr os::Duration kTimeForAHandshake = 1ms;
+constexpr os::Duration kTimeToAskAgain = 1ms;
 constexpr os::Duration kLongestSlice = 20ms;
 constexpr uint64_t kStepsBetweenReports = 15;
 constexpr double kWeightOfAPerson = 7;
@@ -31,7 +32,8 @@ std::pair<Window, size_t> read_play(const Bytes& play) {
   Window window;
   size_t first = 0;
   in >> first >> window.segments >> window.steps_in_a_segment >> window.counts_steps;
-  for (os::Duration* time : {&window.step, &window.opening, &window.wait_to_open}) {
+  for (os::Duration* time : {&window.step, &window.opening, &window.wait_to_open,
+                             &window.world_comes, &window.between_points}) {
     int64_t count = 0;
     in >> count;
     *time = os::Duration(count);
@@ -43,8 +45,9 @@ std::pair<Window, size_t> read_play(const Bytes& play) {
 }  // namespace
 
 Bytes Window::play_from(size_t first) const {
-  return fmt::format("{} {} {} {:d} {} {} {} {}", first, segments, steps_in_a_segment, counts_steps,
-                     step.count(), opening.count(), wait_to_open.count(), name);
+  return fmt::format("{} {} {} {:d} {} {} {} {} {} {}", first, segments, steps_in_a_segment,
+                     counts_steps, step.count(), opening.count(), wait_to_open.count(),
+                     world_comes.count(), between_points.count(), name);
 }
 
 schedule::Job Window::job(os::Loop& loop, os::Time points_come) const {
@@ -123,6 +126,11 @@ os::Task<Query::Reply> TimedPlayer::play(const Query& query, schedule::Play& pla
   Query::Reply reply;
   co_await compute(window.opening / 2, query.urgency(), *used);
   if (on_fetch) on_fetch();
+  const os::Time comes(window.world_comes + window.between_points * first);
+  while (universe_.now() < comes) {
+    co_await compute(kTimeToAskAgain, query.urgency(), *used);
+    co_await os::sleep(loop_, std::min(comes - universe_.now(), 100 * kTimeToAskAgain));
+  }
   co_await os::sleep(loop_, window.wait_to_open);
   co_await compute(window.opening / 2, query.urgency(), *used);
   if (meddle && !meddle(first, first, nullptr)) co_return reply;

@@ -9,7 +9,7 @@
 // Plays that only take time, for the real scheduler in a simulation.
 namespace tickrec::plays {
 
-// Its times are processor time on a usual machine, but for `wait_to_open`.
+// Its times are processor time on a usual machine, but for the waits.
 struct Window {
   std::string name;
   size_t segments = 4;
@@ -17,7 +17,10 @@ struct Window {
   os::Duration step = std::chrono::microseconds(2533);  // The reference room, on the fleet.
   os::Duration opening = std::chrono::milliseconds(70);
   os::Duration wait_to_open = std::chrono::milliseconds(30);  // For its holders.
-  bool counts_steps = true;                                   // A patch's play does not.
+  // The room may still be sending. These are in the universe's time, and the same for every play.
+  os::Duration world_comes{};
+  os::Duration between_points{};
+  bool counts_steps = true;  // A patch's play does not.
 
   os::Duration time_to_play() const { return step * (segments * steps_in_a_segment); }
   Bytes play_from(size_t first) const;
