@@ -88,7 +88,7 @@ On one shared computer at a load of 30 to 50, `bench/reruns/heavy.py scattered` 
 
 **The question.** `playtest-30s.toml` has not run since points were striped, and it alone has sweeps. What do its heavy presses take now, and which gates hold? Its targets are for 100 one-core machines.
 
-One run, of feb62c70 with tracing. Every gate held but Tick. 39 rooms left a recorder that the driver had not struck, where 8 may.
+One run, of feb62c70 with tracing. Every gate held but Tick. 39 rooms left a healthy recorder, where 8 may: nearly all since it was crowded.
 
 | F8-to-rerun, s | G | The must, at 99% | Median | 99% | Presses |
 |---|--:|--:|--:|--:|--:|
