@@ -16,17 +16,24 @@ using protocol::WhichHolds;
 constexpr os::Duration kAnswerTime = 3s;
 constexpr size_t kHoldsAskedAtOnce = 2000;     // So that a call fits in a socket's buffer.
 constexpr uint64_t kLongUptimeMs = 3'600'000;  // Any longer is alike.
+// By then every holder has had its turn to repair what a count has found.
+constexpr os::Duration kTimeForAStretch = 2min;
 
 }  // namespace
 
 os::Task<> Census::take(const recorder::Holds& here, const Count& count_here,
                         Sightings& sightings) {
-  const Sightings earlier = std::exchange(sightings, {});
-  for (std::vector<HoldId> ids = here.all_ids(); !ids.empty();) {
+  const std::map<HoldId, Sighting> earlier = std::exchange(sightings.holds, {});
+  std::vector<HoldId> ids = here.all_ids();
+  const size_t all = ids.size();
+  if (sightings.first >= all) sightings.first = 0;
+  std::ranges::rotate(ids, ids.end() - static_cast<ptrdiff_t>(sightings.first));
+  const size_t at_once = std::min(kHoldsAskedAtOnce, sightings.most);
+  while (!ids.empty() && sightings.holds.size() < sightings.most) {
     WhichHolds question;
     Counted counted;
     std::set<MarkId> marks;
-    for (size_t count = 0; count < kHoldsAskedAtOnce && !ids.empty(); ++count, ids.pop_back()) {
+    for (size_t count = 0; count < at_once && !ids.empty(); ++count, ids.pop_back()) {
       question.add_holds(ids.back().bytes());
       if (const auto copy = here.glance(ids.back()))
         marks.insert(counted[ids.back()].mark = copy->mark);
@@ -46,7 +53,7 @@ os::Task<> Census::take(const recorder::Holds& here, const Count& count_here,
       const auto before = earlier.find(id);
       const bool is_news = before == earlier.end() || before->second.is_short != is_short;
       hold.first_seen = hold.last_copied = is_news ? began : before->second.since;
-      sightings[id] = {hold.first_seen, is_short};
+      sightings.holds[id] = {hold.first_seen, is_short};
       hold.id = id;
       hold.purpose = copy->purpose;
       hold.bytes = copy->bytes;
@@ -54,6 +61,11 @@ os::Task<> Census::take(const recorder::Holds& here, const Count& count_here,
       if (copy->made != os::Time::min()) hold.made = copy->made;
       unsettled[copy->session][copy->mark].push_back(std::move(hold));
     }
+  }
+  sightings.first_since = ids.empty() ? os::kNever : std::min(sightings.first_since, began);
+  if (sightings.first_since <= began - kTimeForAStretch) {
+    sightings.first = (sightings.first + all - ids.size()) % all;
+    sightings.first_since = os::kNever;
   }
 }
 

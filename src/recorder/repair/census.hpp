@@ -31,7 +31,18 @@ class Census {
     os::Time since;
     bool is_short;
   };
-  using Sightings = std::map<HoldId, Sighting>;
+  // What one count leaves to the next.
+  struct Sightings {
+    // Rule 50: a count stops once it has found this many, which take about 25 MB.
+    size_t most = 40'000;
+    std::map<HoldId, Sighting> holds;
+    // Counts begin at this place among the holds. It moves on past those that stay unsettled.
+    size_t first = 0;
+    os::Time first_since = os::kNever;
+
+    bool empty() const { return holds.empty(); }
+    void clear() { *this = {.most = most}; }
+  };
 
   Census(os::Host& host, std::set<os::Address> others, unsigned copies)
       : began(host.loop.now()), asked(std::move(others)), host_(host), copies_(copies) {}
