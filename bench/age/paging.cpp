@@ -16,6 +16,7 @@
 
 #include "base/fd.hpp"
 #include "base/log.hpp"
+#include "base/process.hpp"
 #include "os/real_host.hpp"
 #include "protocol/fetcher.hpp"
 #include "protocol/rpc.hpp"
@@ -284,6 +285,7 @@ protocol::Gatekeeper lenient(os::Loop& loop) {
 // `words` are its address, the gateway's, and its folder.
 void serve(const std::vector<std::string>& words) {
   log::set_level(log::Level::kError);
+  keep_freed_buffers();  // As `tickrec recorder` does.
   os::RealHost real({.token = "bench"});
   RoomyDisk disk(real.host().disk);
   os::Host host(real.host(), disk);

@@ -1,5 +1,6 @@
 #include "os/real_disk.hpp"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -191,13 +192,17 @@ class RealDisk : public Disk {
     return faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) != 0 && errno == EACCES;
   }
 
+  // A large recorder's folder has 240,000 files, and to make a path of each takes half a second.
   std::vector<std::string> list(const Path& folder) override {
+    const std::unique_ptr<DIR, int (*)(DIR*)> open(::opendir(folder.c_str()), ::closedir);
+    checked(open ? 0 : -1, "list", folder);
     std::vector<std::string> names;
-    std::error_code error;
-    for (const auto& entry : std::filesystem::directory_iterator(folder, error)) {
-      if (entry.is_regular_file()) names.push_back(entry.path().filename());
+    while (const dirent* entry = (errno = 0, ::readdir(open.get()))) {
+      if (entry->d_type == DT_REG ||
+          (entry->d_type != DT_DIR && std::filesystem::is_regular_file(folder / entry->d_name)))
+        names.emplace_back(entry->d_name);
     }
-    check(error, "list", folder);
+    checked(errno == 0 ? 0 : -1, "list", folder);
     std::ranges::sort(names);
     return names;
   }

@@ -35,5 +35,18 @@ TEST(RealDisk, ForgetsARangeThatIsLessThanAPage) {
   EXPECT_TRUE(forgets_part);
 }
 
+TEST(RealDisk, ListsFilesAndLinksToThemInOrder) {
+  RealHost real;
+  Disk& disk = real.host().disk;
+  const Path folder = ::testing::TempDir() + "real-disk-list-" + std::to_string(::getpid());
+  disk.make_folder(folder / "folder");
+  for (const char* name : {"c", "a"}) disk.open(folder / name, Disk::IfMissing::kCreate);
+  std::filesystem::create_symlink("a", folder / "b");
+  std::filesystem::create_symlink("nowhere", folder / "d");
+  EXPECT_EQ(disk.list(folder), (std::vector<std::string>{"a", "b", "c"}));
+  std::filesystem::remove_all(folder);
+  EXPECT_THROW(disk.list(folder), Error);
+}
+
 }  // namespace
 }  // namespace tickrec::os

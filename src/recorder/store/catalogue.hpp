@@ -27,6 +27,8 @@ class Catalogue {
   // It must have claimed. These two give the row that was there, which must have been in.
   std::unique_ptr<Row> put(std::unique_ptr<Row> row);
   std::unique_ptr<Row> take(const SessionId& session);
+  // For a restart, which is about to put rows with this many.
+  void expect_holds(size_t count) { by_hold_.reserve(count); }
   void set_out(Row& row, bool is_out);
   void set_team(Row& row, TeamNumber team) const;
   // Charges a team that has just become known for its paged sessions.

@@ -53,6 +53,9 @@ std::set<SessionId> adopt_catalogue(Store& store, Records& records, std::vector<
   // Newest first. Rows of one time claim the same segments, so this order is also the quickest.
   std::ranges::sort(rows, std::greater<>(),
                     [](const FoundRow& found) { return found.row->head.generation; });
+  size_t holds = 0;
+  for (const FoundRow& found : rows) holds += found.row->holds.size();
+  catalogue.expect_holds(holds);
   std::set<SessionId> wanted;
   boost::unordered_flat_set<SessionId, std::hash<SessionId>> seen;
   for (auto& [found, team] : rows) {

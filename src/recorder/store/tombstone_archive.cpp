@@ -27,6 +27,7 @@ constexpr int kMostRoomPauses = 20;
 
 void TombstoneArchive::open() {
   for (const std::string& name : host_.disk.list(folder_)) {
+    if (!name.ends_with(kWholeSuffix) && !name.ends_with(kUnfinishedSuffix)) continue;
     uint64_t number = 0;
     std::from_chars(name.data(), name.data() + name.size(), number, 16);
     const SegmentId id{number};
