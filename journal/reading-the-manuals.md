@@ -48,7 +48,7 @@ Schedules, reductions and partitioners were read against GCC's calls and the hea
 | An exception comes out of the algorithm that its task belongs to | A feeder's task that ran within an inner algorithm threw from that one | Fixed |
 | No two threads in an arena have one index at once | Jobs that entered a smaller arena, and all of an OpenMP region's, shared indexes | Fixed: they take turns |
 | The same | Two of the server's own threads in one arena both have index 0, and one can be interrupted in a loop that runs on one core | Left |
-| A `threadprivate` variable has a copy for each thread, which lasts between regions | Each lane has one, which lasts. Two threads that start regions share the lanes | Left, and documented. A set for each thread would grow every world |
+| A `threadprivate` variable has a copy for each thread, which lasts between regions | Each lane has one, which lasts. Two threads that start regions share the lanes | Left, as a known issue with an expected failure. The fix is a bank of lanes' sets for each such thread, which the comparer must learn to type and a thread's end must destroy |
 | Cancellation reaches running tasks at some time | Other jobs learn of it only after the loop | Left, and documented: any sooner would depend on their speeds |
 | A dynamic or guided schedule may give any chunk to any thread, in rising order if it is monotonic | Chunks are dealt out in turn | Agrees |
 | A reduction's order is unspecified | The jobs' order | Agrees |

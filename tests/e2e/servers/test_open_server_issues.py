@@ -87,3 +87,26 @@ def test_half_a_frame_fails_no_check_though_the_window_ends_inside_it(servers):
     (servers.folder / "hits.lua").write_text("function check(w) expect(w.hits == 0) end")
     done = servers.tickrec("rerun", file, "--check", "hits.lua", code=None)
     assert done.returncode != CHECK_FAILED
+
+
+def test_regions_that_two_threads_start_have_their_own_threadprivate_variables(servers):
+    program = build(servers, """
+        #include <pthread.h>
+        #include <stdio.h>
+        int own;
+        #pragma omp threadprivate(own)
+        void* set_all(void* number) {
+          #pragma omp parallel num_threads(2)
+          own = (long)number;
+          return 0;
+        }
+        int main(void) {
+          set_all((void*)1);
+          pthread_t thread;
+          pthread_create(&thread, 0, set_all, (void*)10), pthread_join(thread, 0);
+          int sum = 0;
+          #pragma omp parallel num_threads(2) reduction(+ : sum)
+          sum += own;
+          printf("%d\\n", sum);
+        }""", "-fopenmp")
+    assert servers.record(program).stdout == "2\n"
