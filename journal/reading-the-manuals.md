@@ -55,3 +55,26 @@ Schedules, reductions and partitioners were read against GCC's calls and the hea
 | A region within an active one has one thread, unless more levels are allowed | Always one, and `omp_get_max_active_levels` says so | Agrees |
 | An exception must not leave a region | The room ends, with its text | Agrees |
 | A partitioner may split further when a task is stolen | None is | Agrees |
+
+## Sign-in and webhooks
+
+A model that wrote none of this code read it beside the Standard Webhooks specification 1.0.0, and excerpts of RFC 6749 (section 5.2), RFC 9110 (10.2.3) and OpenID Connect Core (12.2).
+For the rest of OpenID Connect, and RFCs 7009, 7636, 8252 and 9207, it had no text at hand, and went by what it knows of them.
+
+| The specification says | The code | Result |
+|---|---|---|
+| `Retry-After` is seconds or a date, in three forms | Took a date, or a number past 64 bits, for no wait | Fixed: `retry_after.cpp`. A date counts from the reply's own `Date` |
+| `email_verified` is about the `email` beside it | Merged the ID token and the user info claim by claim. So one's address counted as verified if the other's was, even another address | Fixed: `joined` in `provider.cpp` |
+| A provider may put a claim only in the user info, and a renewal may bring no ID token | Did not ask for the user info if the ID token had an address and groups. A person could be `7@host` at first, and have their address after a renewal | Fixed: it asks, unless the token has the flag or `--trust-email` is given |
+| Sign `id.timestamp.body` with HMAC-SHA256, under a secret of 24 to 64 bytes for each endpoint. The id stays, and the time is the attempt's | Does | Agrees. The audit now checks every event's signature and id |
+| Only 2xx is success. Follow no redirect, stop at 410, slow down at 429, 502 and 504, and wait 15 to 30 s | Does. A long reply is cut, and still counts | Agrees |
+| Heed `Retry-After` on any failure | Not on one that postpones only its event, such as a 500 | Left: one event could otherwise hold up the hook for an hour at a time |
+| Give up an endpoint that fails for days | Keeps trying, once a minute, and warns | Left: its queue is bounded |
+| Check an ID token's issuer, audience, `azp`, expiry, nonce, algorithm and `crit`, and fetch keys again for an unknown one | Does | Agrees |
+| The user info's `sub` must be the ID token's, and so must a renewal's | Checks both | Agrees |
+| A renewal's ID token has the first nonce, or none | Does not look | Left: it comes straight from the provider, over TLS |
+| The discovered issuer must be identical to the one asked for | Allows a final slash to differ. Tokens must then have the discovered form | Left |
+| `invalid_client` is about the client, and not the person | Reports it as a refusal, in the provider's words. The sign-in is kept, and works again once the secret is right | Agrees in effect |
+| Encode the client's id and secret before Basic. Use PKCE with S256, `state`, the answer's `iss`, and `prompt=consent` for offline access | Does | Agrees |
+| An error that comes back with the browser may not be the provider's | The page shows its text, as text, without checking `state` | Left: it needs a sign-in pending in that tab, and grants nothing |
+| Only the issuer and `sub` identify a person | Tokens' ids come from those. A name may come from `preferred_username` and the provider's host | Left. If that host is also the studio's mail domain and people choose their user names, one can take another's name in lists and edits, but not their role |
