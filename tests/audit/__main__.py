@@ -10,10 +10,12 @@ from pathlib import Path
 
 import bank_rooms
 import engine_rooms
+import feature_rooms
 import heavy_rooms
 import isolation
 import local
 import outage_rooms
+import outside
 import rooms
 import servers
 import triage
@@ -62,7 +64,9 @@ def be_a_machine(options: argparse.Namespace) -> int | None:
             threads += engine_rooms.start(machine, desk)
         if plan.is_servers:
             threads.append(bank_rooms.start(machine))
-        if plan.is_servers and machine.index == plan.room_machines[0]:
+        if plan.is_features:
+            threads += feature_rooms.start(machine, desk)
+        if plan.has_many_workers and machine.index == plan.room_machines[0]:
             threads.append(machine.thread(heavy_rooms.keep_rerunning_slow_windows, machine, desk))
         if machine.index in plan.heavy_machines:
             threads.append(machine.thread(heavy_rooms.keep_running, machine, desk))
@@ -73,12 +77,16 @@ def be_a_machine(options: argparse.Namespace) -> int | None:
         for thread in threads:
             thread.join()
         machine.thread(desk.sweep).join()
+        if plan.is_features:
+            machine.thread(feature_rooms.await_the_hook, machine).join()
         return 0
     if os.getpgrp() != os.getpid():
         os.setpgrp()
     if machine.index in plan.recorders:
         servers.start_recorder(machine)
         machine.thread(Reviewer(desk).work)
+        if plan.is_features:
+            machine.thread(feature_rooms.rerun_from_memory, machine, desk)
     else:
         servers.start_gateway(machine, desk)
         machine.thread(desk.rerun_others_marks)
@@ -109,6 +117,8 @@ def run_locally(options: argparse.Namespace) -> int:
         sys.exit(f"The faults of --size {options.size} need --isolate")
     if options.size in ("upkeep", "changes") and not servers.FAKETIME.exists():
         sys.exit(f"The wrong clocks of --size {options.size} need Debian's libfaketime")
+    if options.size == "features" and not (options.programs / outside.MINIO).exists():
+        sys.exit(f"--size features needs {options.programs / outside.MINIO}; see README.md")
     folder = options.folder or Path(tempfile.mkdtemp(prefix="tickrec-audit-"))
     print(f"The records go in {folder / 'records'}", flush=True)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
@@ -122,7 +132,7 @@ def run_everything(options: argparse.Namespace) -> int:
     """The long run has the computer to itself, since it judges the 2 ms."""
     folder = options.folder or Path(tempfile.mkdtemp(prefix="tickrec-audit-"))
     codes = {"forge": forge(options)}
-    for sizes in (["long"], ["upkeep", "outage"], ["engines", "changes"], ["servers"]):
+    for sizes in (["long"], ["upkeep", "outage"], ["engines", "changes"], ["servers", "features"]):
         runs = {size: subprocess.Popen(
             [sys.executable, "-B", Path(__file__).parent, "local", "--isolate", "--size", size,
              "--seed", str(options.seed), "--programs", options.programs, "--folder", folder / size,

@@ -81,7 +81,7 @@ def marks_outlive_faults_and_eviction(evidence: Evidence) -> Cases:
 @check
 def marks_have_three_copies(evidence: Evidence) -> Cases:
     def is_enough(mark: Event) -> bool:
-        return len(evidence.machines(mark["holders"])) >= COPIES
+        return len(evidence.machines(mark["holders"])) + mark.get("cold_copies", 0) >= COPIES
     for answer in evidence["answer"]:
         if "mark" in answer:
             yield answer, unless(is_enough(answer), "too few when saved")
@@ -165,9 +165,10 @@ def a_press_is_one_mark_of_what_was_asked(evidence: Evidence) -> Cases:
 @check
 def answers_fall_short_only_for_stated_reasons(evidence: Evidence) -> Cases:
     """No window here is long enough to be evicted, and recorders out of reach are no reason."""
+    of_teams = ["over_quota"] * evidence.plan.is_features
     for answer in evidence["answer"]:
         if reason := answer.get("refused") or answer["shortened"]:
-            yield answer, unless(reason in ("gap", "unhashed", *NO_ROOM, "flooding")
+            yield answer, unless(reason in ("gap", "unhashed", *NO_ROOM, "flooding", *of_teams)
                                  and answer["text"], "not a reason that applies")
 
 

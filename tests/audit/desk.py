@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from machine import PATIENCE_S, Machine
+from machine import PATIENCE_S, Machine, cold_copies
 from plan import ZONES
 from record import Event, pack_hashes
 
@@ -16,7 +16,7 @@ if TYPE_CHECKING:
 
 PATCH_MARKER = b"tickrec: planted patch".ljust(24, b"\0")  # See games/synthetic/planted*.hpp.
 NOTHING, HIDDEN_BIT, FLEETING_BIT = range(3)
-KEPT_FOR_EVER = 0.04
+KEPT_FOR_EVER, KEPT_TO_GO_COLD = 0.04, 0.2
 OLD_EXPORTS = 10  # On each machine.
 THINK_S = 0.03
 SWEEPERS = 4
@@ -37,7 +37,7 @@ class Desk:
         self.sessions, self.to_release_again = set(), collections.deque()
         self.released, self.veteran, self.old_exports = [], None, []
         # With --full-hash a world is restored whole, and without it on demand.
-        self.places = [["--workers"], ["--workers", "--cold"]] * machine.plan.is_servers
+        self.places = [["--workers"], ["--workers", "--cold"]] * machine.plan.has_many_workers
         self.ways_to_rerun = itertools.cycle((["--full-hash"], [], *self.places))
         self.rebuilt = itertools.cycle((True, True, not machine.plan.is_upkeep))
         for event in machine.record.earlier:
@@ -50,8 +50,11 @@ class Desk:
 
     def take(self, game: str, origin: str, answer: Event, keep: bool = False) -> None:
         """Looks after a mark that was just acknowledged."""
-        keep = keep or game in ("synthetic", "yard") and self.dice.random() < KEPT_FOR_EVER
-        release_s = self.machine.now() + self.dice.expovariate(4 / self.machine.plan.size.life_s)
+        plan = self.machine.plan
+        kept, life_s = (KEPT_TO_GO_COLD, plan.size.life_s) if plan.is_features else (
+            KEPT_FOR_EVER, plan.size.life_s / 4)
+        keep = keep or game in ("synthetic", "yard") and self.dice.random() < kept
+        release_s = self.machine.now() + self.dice.expovariate(1 / life_s)
         mark = self.note("saved", **{field: answer[field] for field in MARK_FIELDS}, game=game,
                          origin=origin, release_s=None if keep else round(release_s, 1))
         self.held[mark["mark"]] = mark
@@ -63,7 +66,8 @@ class Desk:
             way = []
         report, outcome = self.machine.tickrec("rerun", *arguments, "--hashes", *way)
         got = {key: report[key] for key in ("verdict", "session", "first_step", "last_step",
-                                            "unverified_steps", "outlived_live_room", "pieces")
+                                            "unverified_steps", "outlived_live_room", "pieces",
+                                            "ledger_confirmed")
                if key in report}
         if report.get("hashes"):
             got["hashes"] = pack_hashes(report["hashes"])
@@ -141,8 +145,10 @@ class Desk:
     def release(self, mark_id: str) -> None:
         self.note("releasing", mark=mark_id)
         self.held.pop(mark_id, None)
-        _, outcome = self.machine.tickrec("release", mark_id)
-        if self.note("release", mark=mark_id, **outcome)["code"]:
+        # A purge deletes packs from the cold store, beside those that other marks share.
+        purges = self.machine.plan.is_features and self.dice.random() < 0.5
+        _, outcome = self.machine.tickrec("release", mark_id, *["--now"] * purges)
+        if self.note("release", mark=mark_id, purges=purges, **outcome)["code"]:
             self.to_release_again.append(mark_id)
         else:
             self.released.append(mark_id)
@@ -220,6 +226,14 @@ class Desk:
         listing, outcome = self.machine.tickrec("clients", room.session, "--list")
         self.note("uploads", session=room.session, **{**listing, **outcome})
 
+    def release_what_is_due(self) -> None:
+        for mark in list(self.held.values()):
+            is_due = mark["release_s"] is not None and mark["release_s"] < self.machine.now()
+            if is_due and self.machine.under_load():
+                self.release_if_intact(mark)
+        if self.to_release_again:
+            self.release(self.to_release_again.popleft())
+
     def work(self) -> None:
         on_a_mark = [self.rerun_mark] * 20 + [self.rerun_patched] * 8 + [self.edit] * 3
         on_a_mark += [self.rerun_export]
@@ -228,15 +242,13 @@ class Desk:
         if self.machine.plan.is_upkeep:
             on_a_mark += [self.widen] * 2
             on_a_room += [self.rerun_recent_steps] * 4
+        if self.machine.plan.is_features:
+            on_a_mark += [self.widen] * 2
         while self.machine.under_load():
             while self.fresh and self.machine.under_load():
                 self.rerun_mark(self.fresh.popleft(), "fresh")
-            for mark in list(self.held.values()):
-                is_due = mark["release_s"] is not None and mark["release_s"] < self.machine.now()
-                if is_due and self.machine.under_load():
-                    self.release_if_intact(mark)
-            if self.to_release_again:
-                self.release(self.to_release_again.popleft())
+            if not self.machine.plan.is_features:
+                self.release_what_is_due()
             marks, rooms = list(self.held.values()), [room for room in self.rooms if room.session]
             if marks and self.dice.random() < 0.8:
                 self.dice.choice(on_a_mark)(self.dice.choice(marks))
@@ -274,6 +286,7 @@ class Desk:
             if mark["session"] in self.sessions:
                 self.note("listed", mark=mark["id"], ticket=mark["facts"].get("ticket"),
                           holders=[holder["address"] for holder in mark["holders"]],
+                          cold_copies=cold_copies(mark),
                           **{key: mark[key] for key in ("session", "step", "origin", "state",
                                                         "proof", "first_step", "last_step")})
         with ThreadPoolExecutor(SWEEPERS) as pool:

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from typing import Any
 
 import yard
-from plan import COPIES, RECORDERS, Fault, Plan
+from plan import COPIES, RECORDERS, STORE_FAULTS, Fault, Plan
 from record import UNHASHED, Event, unpack_hashes
 
 FULL = 0.8  # Of all shares together. From here on, a mark may be refused.
@@ -93,7 +93,11 @@ class Evidence:
             return (self.plan.recorders_struck(fault) >= COPIES
                     or fault.machines == self.plan.gateways
                     or machine in fault.machines and fault.kind in CUT_OFF)
-        return first_s < EARLY_S or any(map(is_outage, self.faults_between(first_s, last_s)))
+        faults = self.faults_between(first_s, last_s)
+        # The cold store counts as two, so with one more recorder all three copies are away.
+        lacks_three = any(fault.kind in STORE_FAULTS for fault in faults) and any(
+            map(self.plan.recorders_struck, faults))
+        return first_s < EARLY_S or lacks_three or any(map(is_outage, faults))
 
     def faults_between(self, first_s: float, last_s: float) -> list[Fault]:
         return [fault for fault in self.faults

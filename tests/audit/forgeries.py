@@ -2,6 +2,7 @@
 from bank_forgeries import BANK_LIES, HONEST_BANK, PIECES
 from change_forgeries import CHANGE_LIES, HONEST_CHANGES
 from engine_forgeries import ENGINE_LIES, HONEST_ENGINES
+from feature_forgeries import FEATURE_LIES, honest_features
 
 HASHES = "".join(f"{step:08x}" for step in range(61))
 HOSTS = ["one", "two", "three", "four"]
@@ -370,8 +371,15 @@ SERVER_LIES = [
        {"got": {**IDENTICAL, "pieces": pieces}})
       for pieces in (PIECES[:1], PIECES[1:], [PIECES[0], {**PIECES[1], "first_step": 46}]))]
 
+HONEST_FEATURES = {
+    **HONEST, **honest_features(IDENTICAL),
+    "boot": {"plan": {"size_name": "features", "machines": 12, "seed": 1}, "hosts": HOSTS},
+    "release": {**HONEST["release"], "began": 19, "mark": "later", "t": 279},
+    "kept": {**HONEST["kept"], "holders": HOLDERS[:1], "cold_copies": 2}}
+del HONEST_FEATURES["reopen"]
+
 RECORDS = [(HONEST, LIES), (HONEST_UPKEEP, UPKEEP_LIES), (HONEST_REVIEW, REVIEW_LIES),
            (HONEST_ACCESS, ACCESS_LIES), (HONEST_OUTAGE, OUTAGE_LIES),
            (HONEST_ENGINES, ENGINE_LIES), (HONEST_WITH_CHANGES, CHANGE_LIES),
-           (HONEST_SERVERS, SERVER_LIES)]
+           (HONEST_SERVERS, SERVER_LIES), (HONEST_FEATURES, FEATURE_LIES)]
 FORGERIES = [(honest, *lie) for honest, lies in RECORDS for lie in lies]

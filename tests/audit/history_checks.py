@@ -24,10 +24,15 @@ def a_follow_up_hold_that_is_shown_reruns(evidence: Evidence) -> Cases:
 @about_time
 @met_only_in("long")
 def a_calm_mark_gets_its_aftermath(evidence: Evidence) -> Cases:
+    teams = evidence.first_by("team", "session")
+    over_quota_s = [answer["t"] for answer in evidence["answer"]
+                    if answer.get("refused") == "over_quota" and answer["session"] not in teams]
     for shown in evidence["holds"]:
         mark = evidence.saved[shown["mark"]]
         span = (mark["t"] - 2, mark["t"] + AFTERMATH_S + NEWS_S)
         if evidence.in_outage(mark["machine"], *span) or evidence.shares_were_full(*span):
+            continue
+        if any(span[0] <= at_s <= span[1] for at_s in over_quota_s):
             continue
         last = min(mark["step"] + AFTERMATH_STEPS, max(evidence.live[mark["session"]], default=0))
         if (mark["origin"] == "press" and evidence.fates.get(mark["session"]) in UNHARMED

@@ -9,6 +9,7 @@ import sys
 from pathlib import Path
 
 from local import LocalMachine
+from plan import OUTSIDE_HOST
 
 FS_IOC_SHUTDOWN, WITHOUT_FLUSHING_THE_JOURNAL = 0x8004587D, 2
 DISK_BYTES = 2 << 30
@@ -51,7 +52,8 @@ class IsolatedMachine(LocalMachine):
         os.makedirs("/run/netns", exist_ok=True)
         shell("mount --make-rshared /",  # So that a disk is unmounted for every machine.
               "mount -t tmpfs none /run/netns", "mount -t tmpfs none /dev/shm",
-              "ip link add name main up type bridge", "ip link add name apart up type bridge")
+              "ip link add name main up type bridge", "ip link add name apart up type bridge",
+              f"ip address add {OUTSIDE_HOST}/24 dev main")
         return NETWORK
 
     def make_disk(self) -> None:
@@ -75,7 +77,7 @@ class IsolatedMachine(LocalMachine):
                         os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, piece)
 
     def start(self) -> None:
-        shell(["mount", "-o", "loop", self.image, self.data])
+        shell(["mount", "-o", "loop,discard", self.image, self.data])
         self.plug_into("main")
         super().start()
 

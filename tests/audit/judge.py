@@ -9,6 +9,7 @@ import bank_checks
 import change_checks
 import doubt_checks
 import engine_checks
+import feature_checks
 import outage_checks
 from checking import ABOUT_TIME, CHECKS, DIFFERS, OK, ONLY_MET_IN
 from evidence import Evidence
@@ -80,6 +81,8 @@ def shortfalls(evidence: Evidence, cases: dict[str, int]) -> Iterator[str]:
         yield "the storm overloaded nothing"
     if plan.is_engines:
         yield from engine_checks.shortfalls(evidence)
+    if plan.is_features:
+        yield from feature_checks.shortfalls(evidence)
     # Only a long or an upkeep run must meet the cases that are no one run's own.
     owed = (plan.size_name, *[None] * (plan.size_name in ("long", "upkeep")))
     yield from (f"{name} met no case" for name, count in cases.items()
@@ -111,6 +114,7 @@ def figures(evidence: Evidence) -> list[str]:
           f"{percentile(added_us, 0.5)} us, p99 {percentile(added_us, 0.99)} us"
           for (game, shape), added_us in doubt_checks.added_by_shape(evidence).items()),
         *(bank_checks.figures(evidence) if evidence.plan.is_servers else ()),
+        *(feature_checks.figures(evidence) if evidence.plan.is_features else ()),
         *(change_checks.figures(evidence) if evidence.plan.is_changes else ()),
         *(outage_checks.figures(evidence) if evidence.plan.is_outage else ())]
 

@@ -10,6 +10,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from outside import Outside
 from plan import Plan
 
 WARM_UP_S = 3
@@ -115,6 +116,8 @@ def run(plan: Plan, programs: Path, released: Path, folder: Path,
             for delay_s, act in ((0, machine_class.begin), (fault.for_s, machine_class.undo))]
     with contextlib.ExitStack() as stack:
         stack.callback(shutil.rmtree, folder / "data", ignore_errors=True)
+        if plan.is_features:
+            stack.enter_context(Outside(plan, programs, folder, start_unix_s))
         machines = []
         for index in range(plan.machines):
             machines.append(machine_class(command, index, folder / f"data/{index}"))

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from plan import COPIES, GATEWAY_PORT, RECORDER_PORT, Plan
+from plan import COPIES, GATEWAY_PORT, RECORDER_PORT, STORE_COPIES, Plan
 from record import Event, Record, short_id
 
 PATIENCE_S = 120  # Only ends what has hung.
@@ -20,6 +20,10 @@ def stale_s(listing: Event) -> float:
     """For how long before it was asked for a list says that it may lack changes."""
     stale_ms = listing.get("ledger", {"stale_ms": 0})["stale_ms"]
     return float("inf") if stale_ms is None else stale_ms / 1000
+
+
+def cold_copies(mark: Event) -> int:
+    return STORE_COPIES * len(mark.get("cold_stores", []))
 
 
 def doubts_in(answer: object) -> list[str]:
@@ -129,9 +133,12 @@ class Machine:
 
     def note_list(self, kind: str, marks: list[Event], **fields: object) -> None:
         """A mark with too few holders is not held, whatever the gateway calls it."""
-        copies = [len({holder["machine"] for holder in mark["holders"]}) for mark in marks]
+        copies = [len({holder["machine"] for holder in mark["holders"]}) + cold_copies(mark)
+                  for mark in marks]
         not_held = {short_id(mark["id"]): count for mark, count in zip(marks, copies)
                     if mark["state"] != "held" or count < COPIES}
         self.note(kind, marks=" ".join(short_id(mark["id"]) for mark in marks), not_held=not_held,
                   out_of_reach=[short_id(mark["id"]) for mark in marks
-                                if mark["state"] == "unreachable"], **fields)
+                                if mark["state"] == "unreachable"],
+                  cold=" ".join(short_id(mark["id"]) for mark in marks if cold_copies(mark)
+                                and len(mark["holders"]) < COPIES), **fields)

@@ -16,6 +16,9 @@ FLEET_PORTS = (7410, 7412, 7414, 7416)  # 24 recorders: a fleet of 16 has no reg
 DAY_S = 86400
 # No machine can, or should, do these to itself.
 OWNERS_FAULTS = ("power_loss", "partition", "destroy", "mute", "deaf", "slow_link", "fill_disk")
+STORE_FAULTS = ("store_pause", "store_crash")  # Of the cold store, which is no machine's.
+OUTSIDE_HOST, STORE_PORT, HOOK_PORT = "10.0.0.254", 9000, 9001
+STORE_KEY, STORE_COPIES, COLD_AFTER_S = "audit:only-on-loopback", 2, 20
 
 
 @dataclass(frozen=True)
@@ -37,7 +40,8 @@ SIZES = {"short": Size(24, 30, 3, 4, False, 6, 0.4, 0.5, 50),
          "outage": Size(180, 300, 2, 20, False, 16, 0.5, 0.4, 5_000),
          "engines": Size(120, 250, 1, 20, False, 16, 0.8, 0.4, 2_000),
          "changes": Size(240, 250, 1, 20, False, 16, 1.6, 1, 1_000),
-         "servers": Size(120, 250, 1, 20, False, 16, 0.8, 0.4, 1_000)}
+         "servers": Size(120, 250, 1, 20, False, 16, 0.8, 0.4, 1_000),
+         "features": Size(300, 400, 1, 20, False, 16, 1.2, 1, 3_000)}
 
 
 @dataclass(frozen=True)
@@ -103,6 +107,14 @@ class Plan:
         return self.size_name == "servers"
 
     @property
+    def is_features(self) -> bool:
+        return self.size_name == "features"
+
+    @property
+    def has_many_workers(self) -> bool:
+        return self.is_servers or self.is_features
+
+    @property
     def victims(self) -> list[int]:
         return random.Random(self.seed).sample(self.recorders, RECORDERS)
 
@@ -133,7 +145,8 @@ class Plan:
                    default=0)
 
     def faults(self) -> list[Fault]:
-        schedules = {"upkeep": self.upkeep, "outage": self.outages, "changes": self.disagreements}
+        schedules = {"upkeep": self.upkeep, "outage": self.outages, "changes": self.disagreements,
+                     "features": self.troubles}
         return schedules.get(self.size_name, self.disasters)()
 
     def fault(self, kind: str) -> Fault:
@@ -219,6 +232,33 @@ class Plan:
         ]
         return [Fault(*fault) for fault in in_seconds]
 
+    def troubles(self) -> list[Fault]:
+        """The faults that bear on leases, quotas, paged sessions and the cold store. Disks are
+        harmed a minute apart, and only while the store counts."""
+        a, b, c, d, e, f = self.victims
+        first, second = self.room_machines[0], self.room_machines[-1]
+        in_seconds = [
+            (6, 24, "team_hoard", (second,)),  # While people's marks are still few.
+            (24, 6, "crash", self.gateways),
+            (40, 5, "pause", (a,)),
+            (45, 45, "old_disk", (f,)),
+            (52, 10, "partition", (b, first)),  # Its engineer then reaches one holder, and no more.
+            (68, 4, "pause", (c,)),
+            (76, 8, "partition", (e,)),
+            (96, 0, "corrupt", (f,)),
+            (104, 2, "power_loss", self.recorders),
+            (120, 42, "store_pause", ()),  # For long enough to count as no copy.
+            (140, 2, "power_loss", (second,)),
+            (156, 3, "crash", (d,)),
+            (172, 3, "store_crash", ()),
+            (180, 8, "partition", (c, d, e, self.gateways[0])),
+            (191, 3, "wipe", self.gateways),
+            (198, 12, "mute", (e,)),
+            (225, 15, "destroy", (a, b)),
+            (290, 3, "wipe", (c, d)),
+        ]
+        return [Fault(*fault) for fault in in_seconds]
+
     def disasters(self) -> list[Fault]:
         """Never more than the promises allow: until repair has had its time, only the two
         recorders that are to be destroyed lose or damage data."""
@@ -269,6 +309,9 @@ class Plan:
 
     def owners_faults(self) -> list[Fault]:
         return [fault for fault in self.faults() if fault.kind in OWNERS_FAULTS]
+
+    def store_faults(self) -> list[Fault]:
+        return [fault for fault in self.faults() if fault.kind in STORE_FAULTS]
 
     def own_faults(self, machine: int) -> list[Fault]:
         return [fault for fault in self.faults()

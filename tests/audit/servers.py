@@ -15,11 +15,16 @@ from desk import Desk
 from footprint import footprint
 from machine import Machine, stale_s
 from page import Reader
-from plan import CLONE_PORT, DAY_S, GATEWAY_PORT, WORKER_PORT
+from plan import (CLONE_PORT, COLD_AFTER_S, DAY_S, GATEWAY_PORT, OUTSIDE_HOST, STORE_COPIES,
+                  STORE_KEY, STORE_PORT, WORKER_PORT)
 from scripts import Scripts
 from visitors import Visitors
 
 FAKETIME = Path("/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1")
+FEATURE_FLAGS = ["--idle-memory=100kB", f"--cold-after={COLD_AFTER_S}s",
+                 f"--cold-store=s3://marks/old?endpoint=http://{OUTSIDE_HOST}:{STORE_PORT}",
+                 f"--cold-store-key={STORE_KEY}", f"--cold-store-copies={STORE_COPIES}"]
+FEATURE_COUNTERS = ("vouches", "made_bytes", "paged_out_sessions", "paged_in_sessions")
 
 
 def wrong_clock(error_s: int) -> dict[str, str]:
@@ -223,7 +228,9 @@ def watch_status(machine: Machine, own_gateway: str) -> None:
                          held_bytes=sum(recorder["held_bytes"] for recorder in up),
                          share_bytes=sum(recorder["share_bytes"] for recorder in up),
                          copied_holds=sum(r["counters"].get("copied_holds", 0) for r in up),
-                         evicted_bytes=sum(r["counters"].get("evicted_bytes", 0) for r in up))
+                         evicted_bytes=sum(r["counters"].get("evicted_bytes", 0) for r in up),
+                         counters={name: sum(r["counters"].get(name, 0) for r in up)
+                                   for name in FEATURE_COUNTERS})
         time.sleep(0.5)
 
 
@@ -237,11 +244,12 @@ def keep_breaking_a_worker(machine: Machine) -> None:
 def start_recorder(machine: Machine) -> None:
     plan, zone = machine.plan, machine.plan.zone(machine.index)
     flags = [f"--budget={plan.size.budget_mb}MB"] + ([f"--zone={zone}"] if zone else [])
+    flags += FEATURE_FLAGS * plan.is_features
     for port in plan.recorder_ports(machine.index):
         server = Server(machine, "recorder", port, *flags)
         machine.thread(server.follow_schedule)
         machine.thread(watch_disk, machine, server.data)
-    if plan.is_servers:
+    if plan.has_many_workers:
         machine.thread(keep_breaking_a_worker, machine)
 
 
