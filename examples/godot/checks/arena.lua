@@ -16,32 +16,32 @@ local function places_in(script)
   return places
 end
 
--- Gives a function that reads a number of any node with the same script as this one.
-local function reader_for(example)
-  local places = places_in(example.script_instance.script.reference)
-  return function(node, name)
-    local variant = node.script_instance.members._cowdata._ptr[places[name]]
+-- Gives a function that reads the node's numbers by name. `places` are those of its script.
+local function reader_for(node, places)
+  local members = node.script_instance.members._cowdata._ptr
+  return function(name)
+    local variant = members[places[name]]
     if variant.type == "INT" then return variant._data._int end
     return variant._data._real
   end
 end
 
-local function child(node, number)
-  return node["Node::data"].children._cowdata._ptr[number]
+local function children_of(node)
+  return node["Node::data"].children._cowdata._ptr
 end
 
 local ENEMIES, FULL_HEALTH, FULL_SPEED, FASTEST = 20, 100, 4, 25
 
 local RULES = {
-  thaw = function(get, enemy, number)
-    expect(get(enemy, "frozen_frames") > 0 or get(enemy, "speed") == FULL_SPEED,
+  thaw = function(get, number)
+    expect(get("frozen_frames") > 0 or get("speed") == FULL_SPEED,
            "enemy %d has thawed, but is still slow", number)
   end,
-  health = function(get, enemy, number)
-    expect(get(enemy, "health") <= FULL_HEALTH, "enemy %d has been healed by a hit", number)
+  health = function(get, number)
+    expect(get("health") <= FULL_HEALTH, "enemy %d has been healed by a hit", number)
   end,
-  speed = function(get, enemy, number)
-    expect(get(enemy, "last_speed") < FASTEST + 0.01, "enemy %d flies too fast", number)
+  speed = function(get, number)
+    expect(get("last_speed") < FASTEST + 0.01, "enemy %d flies too fast", number)
   end,
 }
 local RULE = "thaw"  -- Each is another bug's.
@@ -49,7 +49,7 @@ local RULE = "thaw"  -- Each is another bug's.
 function check(world)
   local tree = world["SceneTree::singleton"]
   if not tree or not tree.current_scene then return end
-  local arena = child(tree.current_scene, 0)
-  local get = reader_for(child(arena, 0))
-  for number = 0, ENEMIES - 1 do RULES[RULE](get, child(arena, number), number) end
+  local enemies = children_of(children_of(tree.current_scene)[0])
+  local places = places_in(enemies[0].script_instance.script.reference)
+  for number = 0, ENEMIES - 1 do RULES[RULE](reader_for(enemies[number], places), number) end
 end
