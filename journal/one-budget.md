@@ -37,3 +37,18 @@ Our first plan was no keep-alive at all. But the fleet's tunnels delay a packet 
 So look-ups would have met cold paths. That trade was reasoned, and not measured on a fleet.
 
 An idle connection that has died is now found by the next call, not by a probe. That call is made again on a new connection, so that its caller does not blame the server.
+
+## What does not go through the budget
+
+The services and commands have gained or changed about 90 sleeps and timed waits since bddffc7f. We read those that repeat a call to a peer. Most wait for the budget, or are paced by it. These do not:
+
+| Repeats | What bounds it |
+|---|---|
+| A report, a search for keepers or delegates, a proof's enrolment, a call to a seed or a worker's first contact | One call at a time in a process, with a growing and random pause |
+| A keeper's renewal of its lease | A fixed pause, and there are at most seven keepers |
+| A gateway's roll call | A fixed number of calls in a period |
+| Deleting packs from a cold store | One try in 15 s for each store |
+| A command's look for workers | A fixed pause, until the command's patience ends |
+
+So rule 39 holds by those bounds, and by the simulation's count of packets, and not by one mechanism alone.
+The simulation varies every sleep and timeout, but not a limit that is compared with the clock, such as how long a gateway doubts its view. That would take a clock that runs at its own rate in each process, which was not built.
