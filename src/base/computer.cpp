@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <fstream>
 #include <sstream>
@@ -14,6 +15,14 @@ namespace tickrec {
 namespace {
 
 constexpr const char* kBootIdFile = "/proc/sys/kernel/random/boot_id";
+
+// Programs parse a boot id as a UUID, so whatever makes one up for a container gives it that form.
+bool is_made_up(const std::string& id) {
+  constexpr int kDigits = 32;
+  return std::ranges::count_if(id, [](unsigned char c) { return std::isxdigit(c) != 0; }) ==
+             kDigits &&
+         id.find_first_not_of("0123456789abcdefABCDEF-\n") == std::string::npos;
+}
 
 // LXC mounts .lxc-boot-id there, and systemd-nspawn a proc-sys-kernel-random-boot-id.
 bool is_mounted_by_a_manager() {
@@ -40,8 +49,9 @@ BootIdSource boot_id_source() {
   struct statfs file_system{};
   if (statfs(kBootIdFile, &file_system) == 0 && file_system.f_type == PROC_SUPER_MAGIC)
     return BootIdSource::kKernel;
-  return has_a_manager() || is_mounted_by_a_manager() ? BootIdSource::kContainerManager
-                                                      : BootIdSource::kOperator;
+  return is_made_up(boot_id()) || has_a_manager() || is_mounted_by_a_manager()
+             ? BootIdSource::kContainerManager
+             : BootIdSource::kOperator;
 }
 
 bool has_computers_host_name() {

@@ -11,7 +11,7 @@ enum class BootIdSource : uint8_t {
   kKernel,
   // LXC and systemd-nspawn give each container a random one, which says nothing of the computer.
   kContainerManager,
-  // Somebody has mounted another with no such manager, to give a namespace a name of its own.
+  // Somebody has mounted a name there, with no such manager. That says what `machine` would.
   kOperator,
 };
 

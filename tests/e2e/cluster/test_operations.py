@@ -84,7 +84,9 @@ def test_a_rolling_restart_under_load_loses_no_action_and_no_mark(cluster):
 @pytest.mark.parametrize("set_up", [
     "", f"hostname > .lxc-boot-id; mount --bind .lxc-boot-id {BOOT_ID}",
     f"hostname > id; mount --bind id {BOOT_ID}; mount -t tmpfs tmpfs /run; mkdir /run/host; "
-    "echo other > /run/host/container-manager"], ids=["Docker", "LXC", "another manager"])
+    "echo other > /run/host/container-manager",
+    f"cat /proc/sys/kernel/random/uuid > id; mount --bind id {BOOT_ID}; mount -t tmpfs tmpfs /run"],
+    ids=["Docker", "LXC", "another manager", "a manager that leaves no sign"])
 def test_containers_on_one_kernel_are_one_machine(lan, set_up):
     desk = lan.add("desk")
     desk.shell("tickrec init studio --gateways desk:7400")
