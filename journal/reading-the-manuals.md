@@ -35,6 +35,26 @@ each doubt on real programs.
 | `PAGEMAP_SCAN` stops at `walk_end` | It goes on from there, 40 runs at a time | Agrees, by reading |
 | Splitting or moving a huge page could lose a page's protection | An unprotected page counts as written, so that costs a hash and hides nothing | Agrees, by reading |
 
+## Control groups
+
+The reader of a container's limits was read beside the kernel's `sched-bwc.rst`, `cgroup-v1/memory.rst` and `pids.rst`, the parts of `cgroup-v2.rst` on freezing, the processor and memory, and `cgroup_namespaces(7)`.
+
+| The manual says | The code | Result |
+|---|---|---|
+| A group also stops when a parent has used up its quota, and each group counts only its own stops | `show` counted those of the tightest group. A pod's looser quota that a neighbour used up held a room up unreported | Fixed: it adds up all groups with a quota |
+| Every ancestor's limit on memory holds. Version 1 gives the least as `hierarchical_memory_limit` | It saw only the groups within its mount, so a limit on a task's group above the container's was no limit | Fixed |
+| A group's path is from the root of the hierarchy or of the namespace, and a mount may show only a part | The test for a frozen play had a reader of its own, which added the path to two fixed folders. With only the container's group mounted, a pause would count as the play's own time | Fixed: it uses the one reader |
+| Version 2 shows nothing above a namespace's root | A quota or a limit up there is not seen | Left: there is nothing to read. Runtimes put a container's own limits on its own group |
+| A mount from before the namespace has a root of `/..` | No group is found, so there is no limit | Left: the manual asks for a new mount there |
+| A quota is `max` or negative if there is none, and times are in microseconds. `cpuacct.usage` is in nanoseconds | Reads them so | Agrees |
+| `memory.high` throttles, and `memory.max` kills | Takes the lesser | Agrees |
+| `pids.current` counts descendants, and may be over `pids.max` | Takes each level's own difference, and 0 if that is negative | Agrees |
+| `frozen` is 1 only once all have stopped, and an ancestor's freeze sets it too | Goes by it | Agrees |
+| A process can be moved to another group | It finds its groups once | Left |
+| A parent's quota is shared with the parent's other members | The uplink is paced by the tightest group alone | Left: it cannot slow a neighbour |
+
+The three fixes are tested on files of the kernel's form, in `src/base/container_test.cpp`.
+
 ## OpenMP and oneTBB
 
 The stand-ins in `src/game/server/loops` were read beside OpenMP 5.0's pages on a region's number of threads and on `threadprivate`, and oneTBB's on `task_group_context`, nested cancellation and `this_task_arena`.

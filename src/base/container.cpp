@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 #include <fstream>
+#include <ranges>
 #include <sstream>
 
 namespace tickrec {
@@ -19,6 +20,18 @@ std::optional<uint64_t> number_in(const Path& file) {
   if (!(std::ifstream(file) >> number) || number < 0) return std::nullopt;
   return number;
 }
+
+// From a file that has a name and a number in each row.
+std::optional<uint64_t> number_in(const Path& file, std::string_view wanted) {
+  std::ifstream rows(file);
+  uint64_t number = 0;
+  for (std::string name; rows >> name >> number;) {
+    if (name == wanted) return number;
+  }
+  return std::nullopt;
+}
+
+bool has(const Path& group, const char* file) { return access((group / file).c_str(), F_OK) == 0; }
 
 void keep_least(std::optional<uint64_t>& least, std::optional<uint64_t> other) {
   if (other && (!least || *other < *least)) least = other;
@@ -83,26 +96,31 @@ std::optional<CpuQuota> quota_of(const Path& group) {
 }  // namespace
 
 uint64_t CpuQuota::stalls() const {
-  std::ifstream counts(group / "cpu.stat");
-  uint64_t count = 0;
-  for (std::string name; counts >> name >> count;) {
-    if (name == "nr_throttled") return count;
-  }
-  return 0;
+  const auto of = [](const Path& one) {
+    return number_in(one / "cpu.stat", "nr_throttled").value_or(0);
+  };
+  uint64_t count = of(group);
+  for (const Path& looser : looser_groups) count += of(looser);
+  return count;
 }
 
 const Container& Container::of_process() {
-  static const Container& own = *new Container("/proc/self");  // Threads may ask as it exits.
+  // Threads may ask as it exits.
+  static const Container& own = *new Container("/proc/self", "/proc/self");
   return own;
 }
 
 // Each row is NUMBER:CONTROLLERS:GROUP. Version 2's names none, and has those that no other has.
-Container::Container(const Path& process) {
-  const std::vector<Mount> mounts = mounts_of_groups(process);
+Container::Container(const Path& process, const Path& viewer) {
+  const std::vector<Mount> mounts = mounts_of_groups(viewer);
   std::ifstream rows(process / "cgroup");
   for (std::string number, controllers, group; std::getline(rows, number, ':') &&
                                                std::getline(rows, controllers, ':') &&
                                                std::getline(rows, group);) {
+    for (const Mount& mount : mounts) {
+      if (mount.is_version_2 && controllers.empty())
+        add_folders(mount, group, groups_of_version_2_);
+    }
     for (const auto& [name, folders] :
          {std::pair("cpu", &cpu_groups_), {"memory", &memory_groups_}, {"pids", &task_groups_}}) {
       for (const Mount& mount : mounts) {
@@ -116,10 +134,18 @@ Container::Container(const Path& process) {
 
 std::optional<CpuQuota> Container::cpu_quota() const {
   std::optional<CpuQuota> tightest;
+  std::vector<Path> limited;
   for (const Path& group : cpu_groups_) {
     std::optional<CpuQuota> quota = quota_of(group);
-    if (quota && (!tightest || quota->cores() < tightest->cores())) tightest = std::move(quota);
+    std::error_code gone;
+    const auto is_it = [&](const Path& other) { return equivalent(group, other, gone); };
+    if (!quota || std::ranges::any_of(limited, is_it)) continue;  // It may be mounted twice.
+    limited.push_back(group);
+    if (!tightest || quota->cores() < tightest->cores()) tightest = std::move(quota);
   }
+  if (!tightest) return std::nullopt;
+  std::erase(limited, tightest->group);
+  tightest->looser_groups = std::move(limited);
   return tightest;
 }
 
@@ -130,6 +156,12 @@ std::optional<uint64_t> Container::memory_bytes() const {
     for (const char* const file : {"memory.max", "memory.high", "memory.limit_in_bytes"})
       keep_least(least, number_in(group / file));
   }
+  // Version 1 also tells of groups above the mount. Its root has no limit, and is slow to count.
+  const auto own =
+      std::ranges::find_if(memory_groups_ | std::views::reverse,
+                           [](const Path& group) { return has(group, "memory.limit_in_bytes"); });
+  if (own != memory_groups_.rend() && !has(*own, "release_agent"))
+    keep_least(least, number_in(*own / "memory.stat", "hierarchical_memory_limit"));
   return least;
 }
 
@@ -141,6 +173,12 @@ std::optional<uint64_t> Container::spare_tasks() const {
       keep_least(least, *most - std::min(*most, number_in(group / "pids.current").value_or(0)));
   }
   return least;
+}
+
+bool Container::is_frozen() const {
+  return std::ranges::any_of(groups_of_version_2_, [](const Path& group) {
+    return number_in(group / "cgroup.events", "frozen") == 1;
+  });
 }
 
 double usable_cores() {

@@ -15,9 +15,11 @@ struct CpuQuota {
   std::chrono::microseconds time;
   std::chrono::microseconds period;
   std::filesystem::path group;
+  // Others with a quota. One above can run out first, since its other members use it too.
+  std::vector<std::filesystem::path> looser_groups;
 
   double cores() const { return 1.0 * time / period; }
-  // How many periods have ended in such a stop.
+  // How many periods have ended in such a stop, in any of these groups.
   uint64_t stalls() const;
 };
 
@@ -26,16 +28,20 @@ struct CpuQuota {
 class Container {
  public:
   static const Container& of_process();
-  // `process` is a folder like /proc/self.
-  explicit Container(const std::filesystem::path& process);
+  // Both are folders like /proc/self. The groups of `process` are found in the mounts of `viewer`.
+  Container(const std::filesystem::path& process, const std::filesystem::path& viewer);
 
   std::optional<CpuQuota> cpu_quota() const;
   std::optional<uint64_t> memory_bytes() const;
   // How many more processes and threads may start.
   std::optional<uint64_t> spare_tasks() const;
+  // By version 2, which makes a process look asleep. One that version 1 freezes seems to wait for a
+  // disk.
+  bool is_frozen() const;
 
  private:
-  std::vector<std::filesystem::path> cpu_groups_, memory_groups_, task_groups_;
+  std::vector<std::filesystem::path> cpu_groups_, memory_groups_, task_groups_,
+      groups_of_version_2_;
 };
 
 // How much of a processor's time this process can get in a second: the processors that it may run

@@ -25,7 +25,7 @@ class ContainerTest : public testing::Test {
                                    folder_.string(), place, kind));
   }
 
-  Container container() const { return Container(folder_); }
+  Container container() const { return {folder_, folder_}; }
 
  private:
   const std::filesystem::path folder_ = fmt::format("{}container-{}", testing::TempDir(), getpid());
@@ -70,6 +70,36 @@ TEST_F(ContainerTest, Version1MayMountOnlyTheContainersOwnGroups) {
   EXPECT_EQ(container().cpu_quota().value().cores(), 1.5);
   EXPECT_EQ(container().memory_bytes(), 8000);
   EXPECT_EQ(container().spare_tasks(), 0);
+}
+
+TEST_F(ContainerTest, Version1TellsOfAMemoryLimitAboveTheMount) {
+  mount("/task/ab", "memory", "cgroup cgroup rw,memory");
+  mount("/", "unified", "cgroup2 cgroup2 rw");
+  write("cgroup", "1:memory:/task/ab\n0::/");
+  write("memory/memory.limit_in_bytes", "9223372036854771712");
+  write("memory/memory.stat", "cache 4096\nhierarchical_memory_limit 8192\ntotal_rss 0");
+  EXPECT_EQ(container().memory_bytes(), 8192);
+}
+
+TEST_F(ContainerTest, ALooserGroupAboveStopsItToo) {
+  mount("/", "groups", "cgroup2 cgroup2 rw");
+  mount("/", "groups/.", "cgroup2 cgroup2 rw");
+  write("cgroup", "0::/pod/game");
+  write("groups/pod/cpu.max", "100000 100000");
+  write("groups/pod/cpu.stat", "nr_periods 9\nnr_throttled 7");
+  write("groups/pod/game/cpu.max", "50000 100000");
+  write("groups/pod/game/cpu.stat", "nr_periods 9\nnr_throttled 1");
+  EXPECT_EQ(container().cpu_quota().value().cores(), 0.5);
+  EXPECT_EQ(container().cpu_quota().value().stalls(), 8);
+}
+
+TEST_F(ContainerTest, AFreezeIsSeenWhateverPartOfTheGroupsIsMounted) {
+  mount("/docker/ab", "groups", "cgroup2 cgroup2 rw");
+  write("cgroup", "0::/docker/ab/play");
+  write("groups/cgroup.events", "populated 1\nfrozen 0");
+  EXPECT_FALSE(container().is_frozen());
+  write("groups/play/cgroup.events", "populated 1\nfrozen 1");
+  EXPECT_TRUE(container().is_frozen());
 }
 
 TEST_F(ContainerTest, WhatIsMissingOrMalformedIsNoLimit) {

@@ -10,6 +10,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "base/container.hpp"
 #include "game/runtime/outside_failure.hpp"
 
 namespace tickrec::rerun {
@@ -49,22 +50,8 @@ bool is_asleep(pid_t pid) {
   return true;
 }
 
-// By cgroup v2, which makes it look asleep. One that v1 freezes seems to wait for a disk.
 bool is_frozen(pid_t pid) {
-  constexpr std::string_view kV2 = "0::";
-  std::string group;
-  std::ifstream groups(fmt::format("/proc/{}/cgroup", pid));
-  while (std::getline(groups, group) && !group.starts_with(kV2)) {
-  }
-  if (!groups) return false;
-  // Where it is mounted alone, and where beside v1.
-  for (const char* const mount : {"/sys/fs/cgroup", "/sys/fs/cgroup/unified"}) {
-    std::ifstream events(mount + group.substr(kV2.size()) + "/cgroup.events");
-    for (std::string line; std::getline(events, line);) {
-      if (line == "frozen 1") return true;
-    }
-  }
-  return false;
+  return Container(fmt::format("/proc/{}", pid), "/proc/self").is_frozen();
 }
 
 }  // namespace

@@ -6,9 +6,20 @@ import time
 
 from api_client import Client
 from containers import namespaces, with_limits
-from harness import BIN, Program, wait_until
+from harness import BIN, Program, run, wait_until
 from processes import children_of
+from recordings import Recorded
 from workshop import Workshop, world
+
+# As when a container has all the threads that it may, for as long as a file exists.
+NO_THREADS = """
+#include <dlfcn.h>
+#include <errno.h>
+#include <unistd.h>
+int pthread_create(void* thread, void* options, void* work, void* argument) {
+  int (*create)(void*, void*, void*, void*) = dlsym(RTLD_NEXT, "pthread_create");
+  return access(FULL, F_OK) == 0 ? EAGAIN : create(thread, options, work, argument);
+}"""
 
 
 def test_a_worker_offers_no_more_than_its_quota(make_cluster, tmp_path):
@@ -35,6 +46,23 @@ def test_a_worker_that_is_a_first_process_reaps_orphans(make_cluster):
     wait_until(lambda: cluster.json("status")["workers"], "the worker is listed")
     [first] = worker.children()
     wait_until(lambda: not children_of(first), "the orphan is reaped")
+
+
+def test_a_worker_that_cannot_start_a_thread_fails_only_that_job(make_cluster, tmp_path):
+    shim, full = tmp_path / "no-threads.so", tmp_path / "full"
+    run("gcc", "-shared", "-fPIC", "-D_GNU_SOURCE", f'-DFULL="{full}"', "-o", shim, "-xc", "-",
+        input=NO_THREADS, env=None)
+    cluster = make_cluster(recorders=3, gateways=1)
+    [mark] = Recorded(cluster, 100, steps=200).marks
+    worker = cluster.add("worker")
+    worker.arguments[:0] = ["env", f"LD_PRELOAD={shim}"]
+    worker.start()
+    wait_until(lambda: cluster.json("marks", "--proof", "verified")["marks"], "it has worked")
+    api, view = Client(cluster), f"/api/v1/marks/{mark}/rerun/inspect?step=100"
+    full.touch()
+    wait_until(lambda: "could not start a thread" in api.send("GET", view).text, "a job fails")
+    full.unlink()
+    wait_until(lambda: api.send("GET", view).status == 200, "the same worker does it")
 
 
 def test_a_batch_plays_only_as_many_worlds_at_once_as_fit(tmp_path):
