@@ -1,6 +1,7 @@
 #include "format/contents.hpp"
 
 #include <array>
+#include <deque>
 
 #include "base/limits.hpp"
 
@@ -27,6 +28,47 @@ Lists read_lists(const Reading& contents, const ContentOf& content_of) {
     for (uint64_t left = in.varint(); left > 0; --left) list.emplace_back(in.raw(ObjectId::kSize));
   }
   return lists;
+}
+
+void require_sound(bool is_sound) {
+  if (!is_sound) fail(Cause::kDamaged, "the list of the files that the room read is damaged");
+}
+
+Bytes read_table(const Reading& contents, const Lists& lists, const ContentOf& content_of) {
+  require_sound(contents.number <= limits::kSetUpReadingBytes);
+  Bytes table;
+  for (const ObjectId& id : lists[kTable]) {
+    table += decompress(content_of(id), kPartBytes);
+    require_sound(table.size() <= 2 * contents.number);
+  }
+  return table;
+}
+
+// The runs of one lane, each joined to the one before if it continues that.
+std::deque<Extent> stretches_of(const std::vector<Reading>& rows, LaneNumber lane) {
+  std::deque<Extent> stretches;
+  for (const Reading& row : rows) {
+    const uint64_t place = ByteReader(row.answer).varint();
+    if ((place % 2 != 0 ? kLarge : kSmall) != lane || place / 2 == 0) continue;
+    if (stretches.empty() || stretches.back().path != row.path ||
+        stretches.back().offset + stretches.back().bytes != row.number)
+      stretches.push_back({Bytes(row.path), row.number});
+    stretches.back().bytes += place / 2;
+  }
+  return stretches;
+}
+
+std::vector<Extent> take_first(std::deque<Extent>& stretches, uint64_t bytes) {
+  std::vector<Extent> taken;
+  for (; bytes > 0; bytes -= taken.back().bytes) {
+    require_sound(!stretches.empty());
+    Extent& next = stretches.front();
+    taken.push_back({next.path, next.offset, std::min(bytes, next.bytes)});
+    next.offset += taken.back().bytes;
+    next.bytes -= taken.back().bytes;
+    if (next.bytes == 0) stretches.pop_front();
+  }
+  return taken;
 }
 
 class LaneReader {
@@ -70,11 +112,15 @@ Bytes head_of(Reading reading, uint64_t answer_bytes) {
 
 }  // namespace
 
-ContentsWriter::Lane::Lane(Packer& packer)
-    : cutter(kPartBytes, [this, &packer](BytesView part) { parts.push_back(packer.add(part)); }) {}
+ContentsWriter::Lane::Lane(Packer& packer, size_t (Packer::*add)(BytesView))
+    : cutter(kPartBytes,
+             [this, &packer, add](BytesView part) { parts.push_back((packer.*add)(part)); }) {}
 
 ContentsWriter::ContentsWriter(Packer& packer)
-    : packer_(packer), table_(packer), small_(packer), large_(packer) {}
+    : packer_(packer),
+      table_(packer, &Packer::add_sourceless),
+      small_(packer, &Packer::add),
+      large_(packer, &Packer::add) {}
 
 void ContentsWriter::add(const Reading& run) {
   TICKREC_ASSERT(run.kind == ReadingKind::kBytes);
@@ -125,7 +171,7 @@ void ContentsWriter::finish(Bytes& out) && {
     writer.varint(lane->parts.size());
     for (const size_t part : lane->parts) writer.raw(packer_.id_of(part).view());
   }
-  const ObjectId id = packer_.id_of(packer_.add(lists));
+  const ObjectId id = packer_.id_of(packer_.add_sourceless(lists));
   append_reading(out, {.kind = ReadingKind::kContents, .number = bytes_, .answer = id.view()});
 }
 
@@ -138,16 +184,8 @@ std::vector<ObjectId> parts_of_contents(const Reading& contents, const ContentOf
 
 void read_contents(const Reading& contents, const ContentOf& content_of,
                    const AppendBytes& append) {
-  const auto require_sound = [](bool is_sound) {
-    if (!is_sound) fail(Cause::kDamaged, "the list of the files that the room read is damaged");
-  };
-  require_sound(contents.number <= limits::kSetUpReadingBytes);
   const Lists lists = read_lists(contents, content_of);
-  Bytes table;
-  for (const ObjectId& id : lists[kTable]) {
-    table += decompress(content_of(id), kPartBytes);
-    require_sound(table.size() <= 2 * contents.number);
-  }
+  const Bytes table = read_table(contents, lists, content_of);
   LaneReader small(lists[kSmall], content_of), large(lists[kLarge], content_of);
   uint64_t left = contents.number;
   for (const Reading& row : unpack_readings(table)) {
@@ -159,6 +197,23 @@ void read_contents(const Reading& contents, const ContentOf& content_of,
     (place % 2 != 0 ? large : small).give(place / 2, append);
   }
   require_sound(left == 0);
+}
+
+ExtentsOfParts extents_of_contents(const Reading& contents, const ContentOf& content_of,
+                                   const std::function<uint64_t(const ObjectId&)>& raw_bytes_of) {
+  const Lists lists = read_lists(contents, content_of);
+  const Bytes table = read_table(contents, lists, content_of);
+  const std::vector<Reading> rows = unpack_readings(table);
+  ExtentsOfParts extents;
+  for (const LaneNumber lane : {kSmall, kLarge}) {
+    std::deque<Extent> stretches = stretches_of(rows, lane);
+    for (const ObjectId& part : lists.at(lane)) {
+      const uint64_t bytes = raw_bytes_of(part);
+      require_sound(bytes <= kPartBytes);
+      extents.emplace(part, take_first(stretches, bytes));
+    }
+  }
+  return extents;
 }
 
 }  // namespace tickrec::format

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/readings.hpp"
 #include "format/cutter.hpp"
 #include "format/packer.hpp"
@@ -22,7 +24,7 @@ class ContentsWriter {
 
  private:
   struct Lane {
-    explicit Lane(Packer& packer);
+    Lane(Packer& packer, size_t (Packer::*add)(BytesView));
     Lane(const Lane&) = delete;
 
     std::vector<size_t> parts;
@@ -51,5 +53,17 @@ std::vector<ObjectId> parts_of_contents(const Reading& contents, const ContentOf
 // `append` is given the packed readings, a little at a time.
 using AppendBytes = std::function<void(BytesView)>;
 void read_contents(const Reading& contents, const ContentOf& content_of, const AppendBytes& append);
+
+// Some bytes of a file. The path is as the game gave it.
+struct Extent {
+  Bytes path;
+  uint64_t offset = 0;
+  uint64_t bytes = 0;
+};
+using ExtentsOfParts = std::map<ObjectId, std::vector<Extent>>;
+// Where each part that has files' bytes was read from. `raw_bytes_of` gives such a part's size
+// before compression, and `content_of` is asked only for the others. Throws kDamaged.
+ExtentsOfParts extents_of_contents(const Reading& contents, const ContentOf& content_of,
+                                   const std::function<uint64_t(const ObjectId&)>& raw_bytes_of);
 
 }  // namespace tickrec::format

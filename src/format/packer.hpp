@@ -14,6 +14,8 @@ class Packer {
 
   // Gives the part a number. It may be packed later, on another thread.
   virtual size_t add(BytesView part) = 0;
+  // The same for a part that is in no file of the machine, and so could not be packed again.
+  virtual size_t add_sourceless(BytesView part) { return add(part); }
   // Waits for that.
   virtual ObjectId id_of(size_t number) = 0;
 };

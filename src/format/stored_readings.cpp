@@ -39,7 +39,8 @@ void ReadingsWriter::add(const Reading& reading) {
   if (reading.kind == ReadingKind::kBytes) return add_run(reading);
   append_reading(others_.rest, reading);
   for (; others_.rest.size() >= kStoredBytes; others_.rest.erase(0, kStoredBytes))
-    others_.parts.push_back(packer_.add(BytesView(others_.rest).substr(0, kStoredBytes)));
+    others_.parts.push_back(
+        packer_.add_sourceless(BytesView(others_.rest).substr(0, kStoredBytes)));
 }
 
 void ReadingsWriter::add_run(const Reading& run) {
@@ -61,7 +62,7 @@ Bytes ReadingsWriter::finish() && {
 void ReadingsWriter::finish(Stream& stream) {
   if (stream.parts.empty() && stream.rest.size() <= kept_bytes_)
     return void(kept_.append(stream.rest));
-  if (!stream.rest.empty()) stream.parts.push_back(packer_.add(stream.rest));
+  if (!stream.rest.empty()) stream.parts.push_back(packer_.add_sourceless(stream.rest));
   for (const size_t part : stream.parts)
     append_reading(kept_, {.kind = ReadingKind::kStored, .answer = packer_.id_of(part).view()});
 }

@@ -185,7 +185,7 @@ class RealDisk : public Disk {
   }
 
   std::shared_ptr<File> open_to_read(const Path& path) override {
-    return std::make_shared<RealFile>(loop_, path, O_RDONLY);
+    return std::make_shared<RealFile>(loop_, path, O_RDONLY | O_NONBLOCK);  // It may be a pipe.
   }
 
   bool is_forbidden(const Path& path) override {

@@ -1,5 +1,7 @@
 #include "uplink/parts_on_disk.hpp"
 
+#include <xxhash.h>
+
 #include "base/log.hpp"
 
 namespace tickrec::uplink {
@@ -27,16 +29,20 @@ void PartsOnDisk::take(const PartList& list) {
   for (const Part& part : list.parts) parts_[part.id].part = part;
 }
 
-// Each goes to several recorders, which check it too, so it is hashed here only the first time.
+std::optional<uint64_t> PartsOnDisk::raw_size_of(const ObjectId& id) const {
+  return has(id) ? std::optional(parts_.at(id).part.raw_bytes) : std::nullopt;
+}
+
+// Each goes to several recorders, so it gets a SHA-256 only the first time. It can rot after that.
 std::optional<Bytes> PartsOnDisk::read(const ObjectId& id) const {
   const Known& known = parts_.at(id);
   for (const os::Path& folder : folders_) {
     try {
       Bytes content =
           disk_.open_to_read(folder / known.part.name)->read(Part::kHeadBytes, known.part.bytes);
-      if (content.size() == known.part.bytes &&
-          (known.is_checked || format::object_id(content) == id)) {
-        known.is_checked = true;
+      const uint64_t checksum = XXH3_64bits(content.data(), content.size()) | 1U;
+      if (known.checksum == checksum || format::object_id(content) == id) {
+        known.checksum = checksum;
         return content;
       }
       // Or the machine's next room would take it too.

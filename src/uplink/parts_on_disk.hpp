@@ -19,6 +19,8 @@ class PartsOnDisk {
   void set(Spool& spool, const PartList& list);
   bool has(const ObjectId& id) const { return parts_.contains(id); }
   uint64_t size_of(const ObjectId& id) const { return parts_.at(id).part.bytes; }
+  // Before compression. Nothing if it is no part on the disk.
+  std::optional<uint64_t> raw_size_of(const ObjectId& id) const;
   // Nothing if its files are gone or damaged. Any thread may call it.
   std::optional<Bytes> read(const ObjectId& id) const;
   // Makes them outlast a power cut.
@@ -27,7 +29,7 @@ class PartsOnDisk {
  private:
   struct Known {
     Part part;
-    mutable std::atomic<bool> is_checked;
+    mutable std::atomic<uint64_t> checksum;  // 0 until it has been read and found sound.
   };
 
   void take(const PartList& list);

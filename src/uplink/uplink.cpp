@@ -12,6 +12,7 @@
 #include "uplink/crowd_watch.hpp"
 #include "uplink/disk_watch.hpp"
 #include "uplink/marker.hpp"
+#include "uplink/packing/part_sources.hpp"
 #include "uplink/parts_on_disk.hpp"
 #include "uplink/presence.hpp"
 #include "uplink/rescue_keeper.hpp"
@@ -35,7 +36,7 @@ constexpr os::Duration kEndingPollInterval = 5ms;
 constexpr os::Duration kSendersPatience = 15s;
 constexpr std::string_view kLostPart =
     "a part of the session's build or files is damaged on this machine's disk, or gone from its "
-    "unsent folder";
+    "unsent folder, and the file that it was read from has changed or gone";
 constexpr std::string_view kSessionKey = "session";
 
 bool has_ended(const shared_memory::RoomState& state) {
@@ -246,6 +247,17 @@ class Uplink::Parts {
     }
   }
 
+  std::optional<Bytes> pack_again(const ObjectId& part) {
+    if (!sources_) {
+      log::warning("a part is damaged or gone on this disk, so its files are read again");
+      sources_.emplace(
+          session_.host.disk, session_.info, session_.room.start().game_path,
+          PartSources::Objects{[this](const ObjectId& id) { return history_.read(id); },
+                               [this](const ObjectId& id) { return on_disk_.raw_size_of(id); }});
+    }
+    return sources_->pack_again(part);
+  }
+
   // Objects that have left the spool are passed on from the recorders that had the stream.
   os::Task<std::vector<Bytes>> read_objects(std::vector<ObjectId> ids) {
     std::vector<Bytes> contents;
@@ -253,6 +265,8 @@ class Uplink::Parts {
     for (const ObjectId& id : ids) {
       const format::Object* const of_a_point = marks_.splits.find(id);
       contents.push_back(of_a_point ? of_a_point->content() : history_.read(id).value_or(""));
+      if (contents.back().empty() && on_disk_.has(id))
+        contents.back() = pack_again(id).value_or("");
       if (contents.back().empty()) elsewhere.push_back({id});
     }
     if (elsewhere.empty()) co_return contents;
@@ -272,6 +286,7 @@ class Uplink::Parts {
   LiveSession session_;
   PartsOnDisk on_disk_{session_};
   History history_;
+  std::optional<PartSources> sources_;
   Reporter reporter_;
   RescueKeeper rescue_{session_, history_};
   LogWriter log_{session_, history_, reporter_};

@@ -22,6 +22,8 @@ using namespace std::chrono_literals;
 constexpr unsigned kMostWorkers = 8;
 // The disk is the machine's, and rescue files and unsent marks need it more.
 constexpr uint64_t kLeastFreeBytes = 512 * limits::kMiB;
+// As much as a room keeps in memory of a set-up that has no packer.
+constexpr uint64_t kMostSourcelessBytes = 32 * limits::kMiB;
 // Far longer than a part takes to pack. Whoever has claimed it may be frozen.
 constexpr auto kPatienceForClaim = 1s;
 constexpr auto kClaimCheckInterval = 2ms;
@@ -85,17 +87,23 @@ void DiskPacker::await(std::unique_lock<std::mutex>& lock, Condition condition) 
   if (failure_) std::rethrow_exception(failure_);
 }
 
-size_t DiskPacker::add(BytesView part) {
+size_t DiskPacker::add_sourceless(BytesView part) {
+  sourceless_bytes_ += part.size();
+  return add(part, sourceless_bytes_ <= kMostSourcelessBytes);
+}
+
+size_t DiskPacker::add(BytesView part, bool stays_in_memory) {
   const XXH128_hash_t hash = XXH3_128bits(part.data(), part.size());
   const auto [known, is_new] = numbers_.emplace(in_hex(hash), numbers_.size());
   const auto& [name, number] = *known;
   if (!is_new) return number;
-  if (std::optional<Part> found = take_from_machine(name)) {
+  if (std::optional<Part> found =
+          stays_in_memory ? std::nullopt : take_from_machine(name, part.size())) {
     const std::scoped_lock lock(mutex_);
     packed_.emplace_back(Packed{std::move(*found)});
     return number;
   }
-  Job job{number, name, hash.low64 >> 2, Bytes(part)};
+  Job job{number, name, hash.low64 >> 2, Bytes(part), stays_in_memory};
   if (workers_.size() < most_workers_)
     workers_.emplace_back(std::bind_front(&DiskPacker::work, this));
   std::unique_lock lock(mutex_);
@@ -127,13 +135,15 @@ PackedParts DiskPacker::finish() && {
 }
 
 // The link comes first, so that the file which is looked at is the one that the session keeps.
-std::optional<Part> DiskPacker::take_from_machine(const std::string& name) const {
+std::optional<Part> DiskPacker::take_from_machine(const std::string& name,
+                                                  uint64_t raw_bytes) const {
   const os::Path shared = machine_folder_ / name, own = own_folder_ / name;
   if (machine_folder_.empty() || (link(shared.c_str(), own.c_str()) != 0 && errno != EEXIST))
     return std::nullopt;
   const Fd file(open(own.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
   if (std::optional<Part> part = read_if_sound(file, name)) {
     futimens(file.get(), nullptr);  // The least recently used go first.
+    part->raw_bytes = raw_bytes;
     return part;
   }
   log::info("a damaged part is packed again", "file", shared.native());
@@ -158,11 +168,16 @@ Fd DiskPacker::claim(const Job& job) {
 }
 
 DiskPacker::Packed DiskPacker::pack(const Job& job) {
+  if (job.stays_in_memory) {
+    Bytes content = format::compress(job.raw);
+    return {{format::object_id(content)}, std::move(content)};
+  }
   const Fd claimed = claim(job);
-  if (std::optional<Part> found = take_from_machine(job.name)) return {std::move(*found)};
+  if (std::optional<Part> found = take_from_machine(job.name, job.raw.size()))
+    return {std::move(*found)};
   Bytes content = format::compress(job.raw);
   ++compressed_parts_;
-  Part part{format::object_id(content), content.size(), job.name};
+  Part part{format::object_id(content), content.size(), job.name, job.raw.size()};
   try {
     write(part, content);
     return {std::move(part)};

@@ -11,6 +11,7 @@ Bytes PartList::encode() const {
     out.raw(part.id.view());
     out.varint(part.bytes);
     out.sized(part.name);
+    out.varint(part.raw_bytes);
   }
   return encoded;
 }
@@ -18,8 +19,10 @@ Bytes PartList::encode() const {
 PartList PartList::decode(BytesView encoded) {
   ByteReader in(encoded);
   PartList list{in.sized(), in.sized()};
-  while (!in.done())
-    list.parts.push_back({ObjectId(in.raw(ObjectId::kSize)), in.varint(), std::string(in.sized())});
+  while (!in.done()) {
+    list.parts.push_back(
+        {ObjectId(in.raw(ObjectId::kSize)), in.varint(), std::string(in.sized()), in.varint()});
+  }
   return list;
 }
 

@@ -16,8 +16,9 @@ struct Part {
   static constexpr size_t kHeadBytes = kChecksumBytes + ObjectId::kSize;
 
   ObjectId id;
-  uint64_t bytes = 0;  // Of the object.
-  std::string name;    // Of its file.
+  uint64_t bytes = 0;      // Of the object.
+  std::string name;        // Of its file.
+  uint64_t raw_bytes = 0;  // Before compression.
 };
 
 struct PartList {

@@ -70,12 +70,13 @@ class Machine:
         write_noise(servers.folder / "art", 33)
         self.server = servers.build_text("server.c", SERVER, "--tickrec-assets=art")
         self.map = write_noise(cluster.folder / "maps/map", 40)
+        self.files = []  # To read in its place.
         self.cache = cluster.folder / ".cache/tickrec/uplinks/parts-1"
         (cluster.folder / "go-on").touch()
 
     def start(self):
         return self.cluster.spawn(shutil.which("env"), "-C", self.cluster.folder, BIN / "tickrec",
-                                  "record", "--", self.server, self.map)
+                                  "record", "--", self.server, *(self.files or [self.map]))
 
     def start_in_an_outage(self):
         for recorder in self.cluster.recorders:
@@ -191,21 +192,37 @@ def test_a_killed_rooms_mark_is_sent_from_its_unsent_folder_alone_wherever_that_
 def test_a_sender_says_so_if_a_part_has_rotted_and_the_next_room_packs_it_again(machine):
     kill_with_its_uplink(machine.start_in_an_outage())
     [folder] = machine.part_folders()
-    rot(next(folder.iterdir()))  # The cache has the same file.
+    for part in folder.iterdir():
+        rot(part)  # The cache has the same file.
+    write_zeros(machine.map, 40)
     machine.end_the_outage()
     assert "is damaged on this machine" in machine.send_unsent(code=REFUSED).stderr
     assert not machine.cluster.json("marks")["marks"]
+    write_noise(machine.map, 40)
     await_answer(machine.start())
     machine.expect_whole_marks()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/rotted-part.md")
-def test_a_mark_is_sent_though_a_part_has_rotted_since_its_room_opened(machine):
+def test_a_mark_is_sent_though_its_parts_have_rotted_since_its_room_opened(machine):
     kill_with_its_uplink(machine.start_in_an_outage())
     [folder] = machine.part_folders()
-    rot(next(folder.iterdir()))
+    for part in folder.iterdir():
+        rot(part)
     machine.end_the_outage()
     machine.send_unsent()
+    machine.expect_whole_marks()
+
+
+def test_a_live_room_saves_though_all_its_parts_are_deleted(machine):
+    machine.files = [machine.map.relative_to(machine.cluster.folder)]
+    for number in range(3):  # Such small ones share a part.
+        machine.files.append(f"small-{number}")
+        (machine.cluster.folder / machine.files[-1]).write_text(str(number) * 300_000)
+    room = machine.start_in_an_outage()
+    for folder in (machine.cache, *machine.part_folders()):
+        shutil.rmtree(folder)
+    machine.end_the_outage()
+    await_answer(room)
     machine.expect_whole_marks()
 
 
