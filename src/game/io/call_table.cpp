@@ -100,6 +100,7 @@ constexpr CallRule kRules[] = {
     {.request = Request::kConstructorsInput, .ask = calls::constructors_input},
     {.request = Request::kConstructorsChange, .ask = calls::constructors_change},
     {.request = Request::kCheckModule, .ask = calls::check_module},
+    {.request = Request::kCheckAsset, .ask = calls::check_asset},
 };
 // clang-format on
 static_assert(std::ranges::is_sorted(kRules, {}, &CallRule::request));

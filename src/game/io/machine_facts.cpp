@@ -73,6 +73,7 @@ Result ask_machine(Fact fact, const char* subject) {
     case Fact::kNames:
     case Fact::kIdentity:
     case Fact::kOtherModule:
+    case Fact::kOtherThanAsset:
       break;
   }
   return {ENOSYS};

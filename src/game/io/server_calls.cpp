@@ -30,6 +30,11 @@ ModuleJudge& module_judge() {
   return judge;
 }
 
+AssetJudge& asset_judge() {
+  static AssetJudge judge;
+  return judge;
+}
+
 IoQuestion question_for(Fact fact, const char* subject, uint64_t version) {
   return {ReadingKind::kFact, subject, version, static_cast<uint64_t>(fact)};
 }
@@ -72,6 +77,7 @@ void inherit_waiting_inputs(IoState& state, const Reading& reading) {
 
 void set_socket_owner(SocketOwner owner) { socket_owner() = std::move(owner); }
 void set_module_judge(ModuleJudge judge) { module_judge() = std::move(judge); }
+void set_asset_judge(AssetJudge judge) { asset_judge() = std::move(judge); }
 
 namespace calls {
 
@@ -121,6 +127,25 @@ int64_t check_module(IoSource& io, const IoCall& call) {
       !module_judge()(call.path, call.number))
     keep(io, question, ENOEXEC);
   return io.state.answers.contains(question) ? -ENOEXEC : 0;
+}
+
+// Only an answer that is not as the step's last is logged, and a step begins with 0. So a patch
+// gets its own asset wherever the room had its, and may ask more often.
+int64_t check_asset(IoSource& io, const IoCall& call) {
+  const IoQuestion question =
+      question_for(Fact::kOtherThanAsset, call.path, io.state.progress.server_calls[call.path]++);
+  const auto& answers = io.state.answers;
+  bool is_other = false;
+  for (auto logged = answers.lower_bound(question_for(Fact::kOtherThanAsset, call.path, 0));
+       logged != answers.end() && logged->first <= question; ++logged) {
+    if (logged->first.number == question.number) is_other = logged->second.error != 0;
+  }
+  if (io.machine() != nullptr && asset_judge() &&
+      asset_judge()(call.path, call.bytes()) != is_other) {
+    is_other = !is_other;
+    keep(io, question, is_other ? ESTALE : 0);
+  }
+  return is_other ? 1 : 0;
 }
 
 static void note_call(IoState& state, std::string_view name) {

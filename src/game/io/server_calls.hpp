@@ -21,12 +21,17 @@ void set_socket_owner(SocketOwner owner);
 using ModuleJudge = std::function<bool(const char* path, uint64_t number)>;
 void set_module_judge(ModuleJudge judge);
 
+// Whether that path means a file with other bytes than its asset's. With none, no path does.
+using AssetJudge = std::function<bool(const char* path, BytesView asset)>;
+void set_asset_judge(AssetJudge judge);
+
 namespace calls {
 
 int64_t socket(IoSource& io, const IoCall& call);
 int64_t look_up_host(IoSource& io, const IoCall& call);
 int64_t sync_outside(IoSource& io, const IoCall& call);
 int64_t check_module(IoSource& io, const IoCall& call);
+int64_t check_asset(IoSource& io, const IoCall& call);
 int64_t put_input(IoSource& io, const IoCall& call);
 int64_t take_input(IoSource& io, const IoCall& call);
 

@@ -94,6 +94,7 @@ enum class Request : uint32_t {
   // Otherwise it gives -ENOSYS. For kOpen, `file` has only flags, and it gives a real descriptor.
   kConstructorsChange,
   kCheckModule,  // Fails if the file is not a server's module of that `number`, or a copy of it.
+  kCheckAsset,   // Gives 1 if the path now means a file with other bytes than the asset in `data`.
 };
 
 // What else a game can ask about its machine. The values are stored, so they never change.
@@ -116,6 +117,7 @@ enum class Fact : uint8_t {
   kAccount = 15,
   kInterfaces = 16,
   kOtherModule = 17,
+  kOtherThanAsset = 18,
 };
 
 // Where glibc 2.39 has f_type, of 4 bytes. Earlier ones, and 0.2.0, leave zeros there.

@@ -32,9 +32,22 @@ const char* asset_at(const char* path, size_t& size) {
   return static_cast<const char*>(tickrec_asset(path, &size));
 }
 
+// A server may have entered another folder, or written the file.
 bool is_asset(const char* path) {
   size_t size = 0;
-  return asset_at(path, size) != nullptr;
+  const char* const asset = asset_at(path, size);
+  return asset != nullptr &&
+         (!process.may_change_world ||
+          ask_loader(Request::kCheckAsset, path, 0, const_cast<char*>(asset), size) != 1);
+}
+
+int64_t status_of_asset(const char* path, FileStatus& status) {
+  size_t size = 0;
+  asset_at(path, size);
+  status = {};
+  status.mode = S_IFREG | S_IRUSR | S_IRGRP | S_IROTH;
+  status.size = size;
+  return 0;
 }
 
 // Logs take the last slots, so that a patch which opens one more renumbers no other file.
@@ -285,17 +298,12 @@ int64_t seek_file(OpenFile& file, int64_t offset, int whence) {
 }
 
 int64_t status_of(const OpenFile& file, FileStatus& status) {
-  if (file.kind == Kind::kAsset) return status_of(file.path, true, status);
+  if (file.kind == Kind::kAsset) return status_of_asset(file.path, status);
   return ask_about(Request::kStatus, file, 0, &status, sizeof status);
 }
 
 int64_t status_of(const char* path, bool follows_links, FileStatus& status) {
-  if (size_t size = 0; asset_at(path, size) != nullptr) {
-    status = {};
-    status.mode = S_IFREG | S_IRUSR | S_IRGRP | S_IROTH;
-    status.size = size;
-    return 0;
-  }
+  if (is_asset(path)) return status_of_asset(path, status);
   if (!process.may_change_world) return -EACCES;
   return ask_loader(Request::kStatus, path, follows_links ? 0 : 1, &status, sizeof status);
 }

@@ -6,6 +6,7 @@
 #include "base/text.hpp"
 #include "game/io/server_calls.hpp"
 #include "game/io/thread_pacer.hpp"
+#include "sdk/server/asset_files.hpp"
 #include "sdk/server/named_modules.hpp"
 #include "sdk/server/watchers.hpp"
 
@@ -55,9 +56,12 @@ Host::Host(const HostOptions& options) : watched_client_(options.watched_client)
   game::set_module_judge(std::bind_front(&NamedModules::is_copy, NamedModules(options.room.game)));
   tickrec_room_options room = options.room;
   Bytes config = options.config.pack();
-  if (const auto resume = room::Resume::from_environment(room))
+  if (const auto resume = room::Resume::from_environment(room)) {
     config.assign(static_cast<const char*>(resume->options().config),
                   resume->options().config_size);
+  } else {  // A take-over's assets may be a patch's, and its files are the recorded room's.
+    game::set_asset_judge(std::bind_front(&AssetFiles::has_other_bytes, AssetFiles()));
+  }
   room.steps_per_second = wire::Config::unpack(config).steps_per_second;
   room.config = config.data();
   room.config_size = config.size();
@@ -69,6 +73,7 @@ Host::Host(const HostOptions& options) : watched_client_(options.watched_client)
 Host::~Host() {
   game::set_socket_owner(nullptr);
   game::set_module_judge(nullptr);
+  game::set_asset_judge(nullptr);
   game::ThreadPacer::of_process().configure(period_, nullptr);
 }
 

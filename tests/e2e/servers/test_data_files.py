@@ -108,7 +108,6 @@ def test_an_asset_that_is_gone_is_named(servers, data):
     assert "damage.cfg" in run(BIN / "tickrec-link", program, env=servers.env, code=2).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 @pytest.mark.parametrize("first", [
     'chdir("map");',
     'FILE* out = fopen("data/damage.cfg", "w"); fputs("20", out), fclose(out);'],
@@ -120,3 +119,35 @@ def test_an_asset_does_not_hide_another_file_of_its_name(servers, data, first):
                                             'tickrec_mark(1, "tester", "");', "return damage;")
     program = servers.build_text("server.c", source, "--tickrec-assets=data")
     assert servers.tickrec("record", "--off", "--", program, code=None).returncode == 20
+
+
+@pytest.mark.parametrize("change", [
+    'chdir("map");', 'FILE* out = fopen("data/damage.cfg", "w"); fputs("20", out), fclose(out);'],
+    ids=["another_folder", "written"])
+def test_a_re_run_and_a_patch_get_the_asset_just_where_the_room_did(servers, data, change):
+    (servers.folder / "map/data").mkdir(parents=True)
+    (servers.folder / "map/data/damage.cfg").write_text("20")
+    again = 'load("data/damage.cfg", &damage), total += 1000 * damage;'
+    source = "#include <unistd.h>" + edited(
+        SERVER, "total += damage + gravity;", f"if (frame == 5) {{ {again} {change} {again} }}"
+        f"if (frame == 25) {again}")
+    program = servers.build_text("server.c", source, "--tickrec-assets=data")
+    file = record(servers, program)
+    assert servers.json("rerun", file, "--from", 0)["verdict"] == "identical"
+    assert "50000" in servers.tickrec("inspect", file, "total").stdout
+    (data / "damage.cfg").write_text("11")
+    assert patched_values(servers, file, program)["damage"] == "11"
+    assert "51000" in servers.tickrec("inspect", file, "total", "--build", program,
+                                      "--from", 0).stdout
+
+
+def test_a_server_that_first_enters_its_data_folder_still_gets_its_assets(servers, data):
+    (servers.folder / "game").mkdir()
+    data = data.rename(servers.folder / "game/data")
+    source = "#include <unistd.h>" + edited(SERVER, "int main(void) {",
+                                            'int main(void) { chdir("game");')
+    program = servers.build_text("server.c", source, "--tickrec-source=game",
+                                 "--tickrec-assets=data")
+    file = record(servers, program)
+    (data / "damage.cfg").write_text("11")
+    assert patched_values(servers, file, program)["damage"] == "11"
