@@ -1,6 +1,7 @@
 #include "protocol/hold_maker.hpp"
 
 #include <algorithm>
+#include <set>
 #include <span>
 
 #include "base/log.hpp"
@@ -30,6 +31,8 @@ constexpr os::Duration kRestartWait = 3s;
 constexpr os::Duration kRoomWait = 800ms;
 constexpr os::Duration kRoomWaitPerByte = 100ns;
 constexpr os::Duration kRoomPoll = 100ms;
+// For moves that any gateway would order, were it not late. The answer still comes within 10 s.
+constexpr os::Duration kMovesWait = 7s;
 // Time for a new connection.
 constexpr os::Duration kZonesWait = 500ms;
 // Nobody finds a new mark and releases it in less than the first. Its holders answer from memory.
@@ -51,7 +54,7 @@ class Round {
  public:
   // If repair is ignored, the copies that are under way were made for this hold.
   // `order` must stay as it is until the round is finished.
-  Round(ObjectSender& object_sender, const HoldOrder& order, bool minds_repair)
+  Round(ObjectSender& object_sender, const HoldOrder& order, bool minds_repair, os::Time moves_due)
       : object_sender_(object_sender),
         host_(object_sender.host()),
         order_(order),
@@ -60,6 +63,7 @@ class Round {
         deadline_(host_.loop.now() + order_.timeout),
         hope_until_(std::min(deadline_, host_.loop.now() + kRestartWait)),
         minds_repair_(minds_repair),
+        moves_due_(moves_due),
         changed_(host_.loop),
         tasks_(host_.loop) {
     for (const RecorderInfo& info : order_.candidates) candidates_.learn(info);
@@ -82,6 +86,7 @@ class Round {
     return std::min(next, hope_until_);
   }
   os::Signal& changed() { return changed_; }
+  bool awaits_moves() const { return awaits_moves_; }
 
   os::Task<HoldResult> finish() {
     conclude();
@@ -240,6 +245,7 @@ class Round {
     candidate.state = State::kFailed;
     all_held_bytes_ += reply.held_bytes();
     all_share_bytes_ += reply.share_bytes();
+    shares_bytes_.insert(reply.share_bytes());
     settling_ = settling_ || (minds_repair_ && reply.settling());
     // A zone may have joined since the maker's last placement. A new one tells whether it has.
     if (order_.more) {
@@ -393,10 +399,31 @@ class Round {
     return 100 * full_held_bytes_ < kFullForAllPercent * full_share_bytes_;
   }
 
+  // A share that is larger than the others can hold only one copy of each of their marks.
+  bool would_have_room_if_even() const {
+    uint64_t usable_bytes = all_share_bytes_, others_bytes = all_share_bytes_;
+    unsigned others_copies = order_.copies;
+    for (const uint64_t share_bytes : shares_bytes_) {
+      if (--others_copies == 0) break;
+      others_bytes -= share_bytes;
+      usable_bytes = std::min(usable_bytes, others_bytes / others_copies * order_.copies);
+    }
+    return 100 * all_held_bytes_ < kFullPercent * usable_bytes;
+  }
+
+  // As when two of eight disks are new, and the gateways have not yet begun to fill them. Moves
+  // make no room in a zone that is full.
+  bool is_full_until_marks_move() const {
+    return order_.renew && format::is_window(order_.hold.purpose()) &&
+           host_.loop.now() < moves_due_ && over_quota_.empty() && !refusers_have_room() &&
+           is_room_uneven() &&
+           candidates_.spread({State::kHeld}).zones() >= candidates_.zones_needed();
+  }
+
   // With no more machines than copies, no mark can move, and the room that is left is of no use.
   bool is_room_uneven() const {
-    return order_.up_to_percent == 0 && !result_.holders.empty() && refusers_have_room() &&
-           shares_are_under(kFullPercent) &&
+    return order_.up_to_percent == 0 && !result_.holders.empty() &&
+           (refusers_have_room() || would_have_room_if_even()) && shares_are_under(kFullPercent) &&
            candidates_.spread({State::kHeld, State::kFull}).machines() > order_.copies;
   }
 
@@ -430,6 +457,12 @@ class Round {
       return decide(
           Answer::kUnreachable,
           "some recorders are full, and marks are still being copied to others; try again soon");
+    }
+    if (suffice_but_for_shares() && is_full_until_marks_move()) {
+      awaits_moves_ = true;
+      return decide(Answer::kUnreachable,
+                    "some recorders are full, and no gateway has yet moved marks to the others; "
+                    "try again soon");
     }
     candidates_.drop_moved();
     if (is_waiting_for_one_with_room()) {
@@ -478,15 +511,18 @@ class Round {
   const os::Time deadline_;
   const os::Time hope_until_;
   const bool minds_repair_;
+  const os::Time moves_due_;
   os::Time first_heard_ = os::kNever;  // From any recorder.
   os::Time first_held_ = os::kNever;
   os::Duration longest_hold_{};
   bool searching_ = false;
   bool has_asked_for_zones_ = false;
   bool decided_ = false;
+  bool awaits_moves_ = false;
   bool settling_ = false;
   uint64_t all_held_bytes_ = 0;
   uint64_t all_share_bytes_ = 0;
+  std::multiset<uint64_t, std::greater<>> shares_bytes_;
   uint64_t full_held_bytes_ = 0;
   uint64_t full_share_bytes_ = 0;
   std::string last_error_ = "no others were found";
@@ -548,10 +584,11 @@ os::Task<HoldResult> make_hold(ObjectSender& object_sender, HoldOrder order) {
   TICKREC_ASSERT(order.copies > 0 && order.hold.id().size() == HoldId::kSize);
   os::Host& host = object_sender.host();
   os::Time last_poll_for_room = host.loop.now() + time_to_make_room(order);
+  const os::Time moves_due = host.loop.now() + kMovesWait;
   Backoff backoff(kFirstPause, kLongestPause);
   std::vector<os::Address> asked;
   bool has_said_why = false;
-  for (auto round = std::make_unique<Round>(object_sender, order, true);;) {
+  for (auto round = std::make_unique<Round>(object_sender, order, true, moves_due);;) {
     if (const std::optional<os::Time> next = round->advance()) {
       co_await round->changed().wait_until(*next);
       continue;
@@ -570,12 +607,12 @@ os::Task<HoldResult> make_hold(ObjectSender& object_sender, HoldOrder order) {
       co_await backoff.wait(host);
       if (order.urgency != Urgency::kAwaited) co_await host.budget.wait_to_retry();
       co_await order.renew(order);
-      last_poll_for_room = host.loop.now() + time_to_make_room(order);
+      if (!round->awaits_moves()) last_poll_for_room = host.loop.now() + time_to_make_room(order);
     } else {
       result.asked = std::move(asked);
       co_return result;
     }
-    round = std::make_unique<Round>(object_sender, order, !polls_for_room);
+    round = std::make_unique<Round>(object_sender, order, !polls_for_room, moves_due);
   }
 }
 

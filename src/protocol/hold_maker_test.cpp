@@ -45,7 +45,7 @@ struct ScriptedRecorder {
     reply.set_answer(answer);
     reply.set_held_bytes(held_bytes);
     reply.set_settling(settling);
-    reply.set_share_bytes(1000);
+    reply.set_share_bytes(share_bytes);
     if (answer != Keep::Reply::HELD) co_return reply;
     for (const Bytes& id : request.hold().pieces(0).objects()) {
       if (!received.contains(ObjectId(id))) reply.add_missing(id);
@@ -58,6 +58,7 @@ struct ScriptedRecorder {
   RecorderInfo info;
   Keep::Reply::Answer answer = Keep::Reply::HELD;
   uint64_t held_bytes = 900;
+  uint64_t share_bytes = 1000;
   bool settling = false;
   int refusals = 0;  // Of the next calls.
   Cause refusal = Cause::kUnavailable;
@@ -284,6 +285,47 @@ TEST_F(HoldMaker, DoesNotSayFullWhileRepairIsFillingRecordersThatHaveMuchRoom) {
   EXPECT_EQ(make().answer, Answer::kUnreachable);
   emptied.settling = false;
   EXPECT_EQ(make().answer, Answer::kShareFull);
+}
+
+// The shares are 72% full in all.
+struct TwoNewDisksOfEight : HoldMaker {
+  TwoNewDisksOfEight() {
+    for (const char* name : {"a", "b", "c", "d", "e", "f"}) {
+      add(name).answer = Keep::Reply::SHARE_FULL;
+      recorders.back().held_bytes = 960;
+    }
+    for (const char* name : {"g", "h"}) add(name).held_bytes = 0;
+    order.renew = [](HoldOrder&) -> os::Task<> { co_return; };
+  }
+  os::Task<> make_room_after(os::Duration time) {
+    co_await os::sleep(maker.host().loop, time);
+    recorders.front().answer = Keep::Reply::HELD;
+  }
+};
+
+TEST_F(TwoNewDisksOfEight, APressWaitsForLateGatewaysToMoveMarks) {
+  os::Scope gateway(maker.host().loop);
+  gateway.spawn(make_room_after(6s));
+  EXPECT_THAT(machines(make()), UnorderedElementsAre("a", "g", "h"));
+}
+
+TEST_F(TwoNewDisksOfEight, IfNoneMovesItIsToldInTimeThatTheSharesAreOnlyUneven) {
+  const os::Time began = universe.now();
+  const HoldResult result = make();
+  EXPECT_LT(universe.now() - began, 10s);
+  EXPECT_TRUE(result.only_uneven);
+  EXPECT_THAT(result.problem, testing::Not(HasSubstr("full")));
+}
+
+TEST_F(HoldMaker, SaysFullAtOnceIfTheRoomThatIsLeftCouldNeverHoldThreeCopies) {
+  for (const char* name : {"a", "b"}) add(name).answer = Keep::Reply::SHARE_FULL;
+  for (const char* name : {"large", "larger"}) {
+    add(name).share_bytes = 100'000;
+    recorders.back().held_bytes = 1800;
+  }
+  const HoldResult result = make();
+  EXPECT_EQ(result.answer, Answer::kShareFull);
+  EXPECT_FALSE(result.only_uneven);
 }
 
 TEST_F(HoldMaker, AHoldPastItsOwnLimitDoesNotWaitForRepairAndIsToldWhy) {
