@@ -4,7 +4,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Lost data
 
-- [A room that used a rotted part of the cache could never be saved](rotted-part.md): **partly fixed**
+- [A room that used a rotted part of the cache could never be saved](rotted-part.md)
 - [Reading sessions that were only recipes evicted them](reading-recipes-evicts-them.md)
 - [A copy that was stored late made `release --newer-than` take an old mark](late-copy-renews-age.md)
 - [A server that crashed as a container's first process left no mark](crash-in-a-container-leaves-no-mark.md)
@@ -274,7 +274,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
-- [A recorded server reads an asset in place of another file of its name](asset-hides-a-namesake.md): **open**
+- [After an outage, a list took a mark's age from its room's calendar](outage-leaves-rooms-date.md)
+- ["Share full" was said at 72%](share-full-beside-new-disks.md)
+- [A recorded server read an asset in place of another file of its name](asset-hides-a-namesake.md): **partly fixed**
 - [An unchanged server "Differed" from its mark of 0.3.0, by its locks](older-locks-differ.md)
 - [A pointer to a deleted object made a harmless patch differ](stale-pointer-differs.md)
 - [An untyped pointer to freed memory made a harmless patch differ](untyped-stale-pointer-differs.md)

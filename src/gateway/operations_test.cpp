@@ -580,6 +580,63 @@ TEST_F(Operations, AMarkThatNoHolderHasTimedIsFoundByItsAge) {
   EXPECT_EQ(older_than(40s) + newer_than(40s), 1);
 }
 
+struct UntimedMarks : Operations {
+  // Everything restarts before the ledger has heard of them.
+  void save_before_an_outage(std::initializer_list<std::chrono::milliseconds> rooms_errors) {
+    for (const char* gateway : {"east", "west"}) running.erase(gateway);
+    for (const auto error : rooms_errors) {
+      user.calendar_error = error;
+      save_mark({"a", "b", "c"});
+    }
+    user.calendar_error = {};
+    for (const char* holder : {"a", "b", "c"}) running.erase(holder);
+    universe.run_for(10min);
+    for (const char* holder : {"a", "b", "c"}) start_recorder(holder);
+    for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+    universe.run_for(10s);
+  }
+  void expect_ten_minutes_old(uint64_t marks) {
+    EXPECT_EQ(older_than(9min), marks);
+    EXPECT_EQ(newer_than(9min), 0);
+    EXPECT_EQ(older_than(15min), 0);
+    EXPECT_EQ(newer_than(15min), marks);
+  }
+};
+
+TEST_F(UntimedMarks, AreNotAgedByTheirRoomsWrongCalendars) {
+  save_before_an_outage({-kError, 0ms, kError});
+  expect_ten_minutes_old(3);
+}
+
+TEST_F(UntimedMarks, NorOnceOnlyRepairedCopiesAreLeft) {
+  save_before_an_outage({-kError});
+  for (const char* holder : {"a", "b", "c"}) {
+    wipe(holder);
+    universe.run_for(kGrace);
+  }
+  for (const char* gateway : {"east", "west"}) {
+    running.erase(gateway);
+    universe.storage(gateway) = sim::Storage();
+    start_gateway(gateway);
+  }
+  universe.run_for(10s);
+  expect_ten_minutes_old(1);
+}
+
+TEST_F(UntimedMarks, NorByTheirHoldersWrongCalendars) {
+  running.at("a").calendar_error = -kError;
+  running.at("b").calendar_error = kError;
+  save_before_an_outage({-kError, 0ms});
+  expect_ten_minutes_old(2);
+}
+
+TEST_F(Operations, AHoldIsTakenAgainThoughItsCopyHasADateOfItsOwn) {
+  user.calendar_error = -kError;
+  const protocol::Keep keep = keep_of_new_mark();
+  for (int tries = 0; tries < 2; ++tries, universe.run_for(1s))
+    EXPECT_EQ(ask(keep, "a")->answer(), protocol::Keep::Reply::HELD);
+}
+
 TEST_F(Operations, AMarkThatLosesEveryCopyWhileNoGatewayRunsIsListedAsLost) {
   grow_to_nine();
   for (const char* gateway : {"east", "west"}) running.erase(gateway);

@@ -428,6 +428,13 @@ class Recorder::Service {
     co_return reply;
   }
 
+  // A restart forgets a copy's age, and its maker's calendar may be wrong. 0 if that will do.
+  int64_t date_beside(const format::MarkInfo& mark) const {
+    constexpr int64_t kNearMs = 5000;  // More than a press usually waits, and than clocks differ.
+    const int64_t now = gatekeeper_.now_unix_ms();
+    return mark.made_unix_ms() < now - kNearMs || mark.made_unix_ms() > now + kNearMs ? now : 0;
+  }
+
   Answer<protocol::Keep> keep(Caller caller, protocol::Keep request) {
     check(caller, request);
     require_known_stripes(request.hold(), directory_->roster());
@@ -446,6 +453,7 @@ class Recorder::Service {
     if (is_new_mark && options_.on_press) options_.on_press();
     const HoldId hold(request.hold().id());
     const Pager::Use use = co_await store_->pager.use(session);
+    request.mutable_hold()->set_held_unix_ms(is_new_mark ? date_beside(request.hold().mark()) : 0);
     if (!request.saved_window().empty())
       enroller_->note_saved(MarkId(request.hold().mark().id()), HoldId(request.saved_window()));
     Answer<protocol::Keep> keeping = store_->keep(std::move(request));

@@ -40,6 +40,7 @@ ledger::MarkRow row_for(const Mark& mark, const Now& now) {
     *hold.mutable_window() = format::to_steps(known.steps);
     *hold.mutable_asked() = format::to_steps(known.asked);
     hold.set_shortened(known.shortened);
+    if (!timing.age_ms) hold.set_held_unix_ms(mark.held_unix_ms);
   }
   return row;
 }

@@ -24,9 +24,9 @@ uint64_t hash_of(std::string_view value) {
 
 template <typename Codec, typename AnyDates>
 void name_fields(Codec& codec, AnyDates& dates) {
-  codec(dates.made_unix_ms, dates.noted_unix_ms, dates.is_from_backup, dates.enrolled_time_ms,
-        dates.enrolled_unix_ms, dates.age_when_enrolled_ms, dates.saved_after_unix_ms, dates.made,
-        dates.made_after);
+  codec(dates.made_unix_ms, dates.noted_unix_ms, dates.held_unix_ms, dates.is_from_backup,
+        dates.enrolled_time_ms, dates.enrolled_unix_ms, dates.age_when_enrolled_ms,
+        dates.saved_after_unix_ms, dates.made, dates.made_after);
 }
 
 Bytes facts_of(const Mark& mark) {

@@ -95,6 +95,7 @@ struct Mark {
   std::vector<KnownTombstone> tombstones;
   std::vector<KnownEdit> edits;  // In the order in which they win, the last one over all.
   int64_t noted_unix_ms = 0;  // The latest of its calendar notes: see ledger::is_calendar_note().
+  int64_t held_unix_ms = 0;   // The latest of its copies' dates: see format::Hold.
   std::optional<Standing> standing;
   std::shared_ptr<const Binning> binning;
 

@@ -58,7 +58,11 @@ MarkAge age_in_this_cluster(Dates mark, const Now& now) {
     age.least_by_date_ms = since(unix_ms);
     dates = {unix_ms};
   } else if (!mark.age_when_enrolled_ms) {
-    dates = {std::max<int64_t>(mark.made_unix_ms, 0)};
+    // A slow calendar can be wrong by any time, and a fast one only by that until the enrolment.
+    const bool goes_by_holders =
+        mark.held_unix_ms > 0 && is_possible(mark.held_unix_ms) &&
+        (mark.held_unix_ms > mark.made_unix_ms || !is_possible(mark.made_unix_ms));
+    dates = {goes_by_holders ? mark.held_unix_ms : std::max<int64_t>(mark.made_unix_ms, 0)};
     if (mark.noted_unix_ms > 0) dates.push_back(mark.noted_unix_ms);
   }
   dates.erase(std::remove_if(dates.begin(), dates.end(), std::not_fn(is_possible)), dates.end());
@@ -77,7 +81,7 @@ Timing timed_by_holders(const Mark& mark, const Now& now) {
 }
 
 Dates dates_of(const Mark& mark) {
-  Dates dates{mark.info.made_unix_ms(), mark.noted_unix_ms};
+  Dates dates{mark.info.made_unix_ms(), mark.noted_unix_ms, mark.held_unix_ms};
   // Release 0.2.0 did not say `recovered`.
   dates.is_from_backup =
       mark.session.recovered() ||

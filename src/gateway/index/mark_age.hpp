@@ -27,7 +27,8 @@ struct MarkAge {
 // All that a mark's age follows from.
 struct Dates {
   int64_t made_unix_ms = 0;   // By its maker's calendar.
-  int64_t noted_unix_ms = 0;  // As in Mark.
+  int64_t noted_unix_ms = 0;  // These two are as in Mark.
+  int64_t held_unix_ms = 0;
   bool is_from_backup = false;
   uint64_t enrolled_time_ms = 0;  // These four are as in Standing.
   int64_t enrolled_unix_ms = 0;

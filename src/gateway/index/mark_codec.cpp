@@ -8,7 +8,7 @@ namespace {
 // Any change here needs a new kIndexVersion.
 template <typename Codec, typename AnyMark, typename NameRecorder>
 void name_fields(Codec& codec, AnyMark& mark, NameRecorder name_recorder) {
-  codec(mark.id, mark.info, mark.session, mark.noted_unix_ms, mark.is_abridged);
+  codec(mark.id, mark.info, mark.session, mark.noted_unix_ms, mark.held_unix_ms, mark.is_abridged);
   codec.each(mark.holds, [&](auto& hold) {
     codec(hold.id, hold.purpose, hold.guaranteed, hold.steps, hold.asked, hold.shortened,
           hold.bytes, hold.first_seen, hold.last_copied, hold.made, hold.made_after, hold.packing);

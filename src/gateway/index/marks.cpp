@@ -6,6 +6,7 @@
 #include "gateway/index/packs.hpp"
 #include "gateway/index/timing.hpp"
 #include "ledger/rows.hpp"
+#include "protocol/access.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -37,6 +38,12 @@ void note_age(Copy& copy, uint64_t age_ms, os::Time now) {
   copy.made_by = time_before(now, age_ms);
   if (const std::optional<os::Time> written_after = copy.recorder->writes_after)
     copy.made_after = std::max(copy.made_after, time_before(*written_after, age_ms));
+}
+
+// A date in the future would hide the other holders'.
+void note_date(Mark& mark, const format::Hold& hold, int64_t now_unix_ms) {
+  if (hold.held_unix_ms() <= now_unix_ms + protocol::kCalendarToleranceMs)
+    mark.held_unix_ms = std::max(mark.held_unix_ms, hold.held_unix_ms());
 }
 
 // A hold's call can wait in a frozen recorder's socket, and be stored long after the hold was saved
@@ -107,6 +114,7 @@ void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
   const format::MarkInfo& info = entry.hold().mark();
   Mark& mark = change(MarkId(info.id()));
   if (mark.info.id().empty()) describe(mark, info, entry.hold().session());
+  note_date(mark, entry.hold(), clock_.unix_ms());
   if (std::exchange(mark.is_abridged, false)) {
     mark.info.set_backtrace(info.backtrace());
     mark.info.set_obstacle(info.obstacle());
@@ -218,6 +226,7 @@ void Marks::put_standing(Mark& mark, const ledger::MarkRow& row) {
   }
   for (const ledger::MarkRow::Window& window : row.windows()) {
     const HoldId id(window.hold().id());
+    note_date(mark, window.hold(), row.enrolled().unix_ms());
     auto hold = std::ranges::find(mark.holds, id, &KnownHold::id);
     if (hold == mark.holds.end()) {
       hold = mark.holds.insert(hold, known_hold(window.hold(), clock_.now()));

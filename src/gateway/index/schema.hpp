@@ -6,7 +6,7 @@
 namespace tickrec::gateway {
 
 // Of the tables, and of all that is encoded in them. An index of another version is built again.
-constexpr uint64_t kIndexVersion = 1;
+constexpr uint64_t kIndexVersion = 2;
 
 inline cache::Place with_version(cache::Place place) {
   place.seed += kIndexVersion;

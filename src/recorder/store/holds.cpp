@@ -24,6 +24,7 @@ Bytes summarise(const format::Hold& hold) {
   *summary.mutable_window() = format::to_steps(format::window_of(hold));
   *summary.mutable_asked() = hold.asked();
   summary.set_shortened(hold.shortened());
+  summary.set_held_unix_ms(hold.held_unix_ms());
   if (hold.has_packing()) *summary.mutable_packing() = hold.packing();
   *summary.mutable_session() = hold.session();
   summary.mutable_session()->clear_config();
@@ -37,7 +38,9 @@ void unlist(Index& index, const typename Index::key_type& key, const HoldId& id)
   if (listed->second.empty()) index.erase(listed);
 }
 
-format::Hold without_ranges(format::Hold hold, const SharedLists& lists) {
+// As every copy of it gives it.
+format::Hold content_of(format::Hold hold, const SharedLists& lists) {
+  hold.clear_held_unix_ms();
   auto next = lists.begin();
   return format::without_ranges(std::move(hold),
                                 [&](const ObjectId&) { return (*next++)->pieces(); });
@@ -67,7 +70,7 @@ format::Hold HoldRecord::as_stored() const {
   return hold;
 }
 
-format::Hold HoldRecord::hold() const { return without_ranges(as_stored(), lists_); }
+format::Hold HoldRecord::hold() const { return content_of(as_stored(), lists_); }
 
 std::vector<format::Piece> HoldRecord::new_pieces(Seen& seen) const {
   std::vector<format::Piece> pieces;
@@ -126,8 +129,8 @@ Copy& Holds::reserve(const format::Hold& hold, const SharedLists& lists, const B
     copy = &add(hold, lists);
     progressed_.notify();
   } else if (copy->record.encode() != payload &&
-             // An older release has stored it with no ranges.
-             copy->hold().SerializeAsString() != without_ranges(hold, lists).SerializeAsString()) {
+             // It may have another date, or be an older release's, with no ranges.
+             copy->hold().SerializeAsString() != content_of(hold, lists).SerializeAsString()) {
     fail(Cause::kInvalid, "hold {} is already here with other content; use a new id", copy->id);
   }
   copy->expires = loop_.now() + kReservationLife;
