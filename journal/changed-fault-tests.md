@@ -224,5 +224,5 @@ The next command must still be refused and give the provider's reason.
 
 | Test | Now | Judgement |
 |---|---|---|
-| `test_a_mark_is_sent_though_a_part_has_rotted_since_its_room_opened` | It passes, and every part rots | Stricter |
-| `test_a_sender_says_so_if_a_part_has_rotted_and_the_next_room_packs_it_again` | Every part rots, and the map is written over until the sender has run | As strict. It demanded the refusal that the test above forbids. It now demands it where no copy is left, and so also that changed bytes are never sent |
+| `test_a_mark_is_sent_though_a_part_has_rotted_since_its_room_opened` | `…_though_its_parts_have_rotted_…`. It passes, and every part rots | Stricter |
+| `test_a_sender_says_so_if_a_part_has_rotted_and_the_next_room_packs_it_again` | Every part rots, and the map is written over until the sender has run | As strict. It demanded the refusal that the test above forbids. It now demands it where no copy is left, and so also that changed bytes are never sent. A second reader agreed |

@@ -1,5 +1,5 @@
 # A flood of presses under faults was refused as `share_full`
-Kind: refusal.
+Kind: refusal. State: partly fixed.
 
 **Found by** a model tester, with 120 presses a second on eight small, full recorders, while two were destroyed, three cut off and then all crashed.
 
@@ -30,7 +30,30 @@ So the gap that was first seen did not come again, and 0.3.0 refuses as many on 
 In the one of those runs that was traced, the shares were 95% full, since no release had got through for 12 s at a time.
 Answered failed in all of the last column's runs, and 0.3.0 left as many presses unanswered. The shared refusal came after them, and has not been measured.
 
-**Still so.** When all recorders restart, a room takes the first three that answer, and gives each a base, though its own are back a moment later. On small disks that fills the shares. It has no expected failure yet: that needs a flood in the simulation, since the real one is ruled by the computer's load.
-The refusal at 72% that 0.3.0 once gave has not been seen again, and was never traced. Two empty replacements among eight recorders make 75%, and a mark needs room on three.
+## The same flood in simulated time
+
+The real one is ruled by the computer's load, so it was written again for the simulation. There it failed Answered with no overload at all: 239 of the 240 presses that came while every recorder was down took just over 10 s.
+
+**Cause.** A press that reaches nobody waits until its room's streams flow again, for at most 10 s. A full recorder refuses the stream, so they never did, though the recorders had been back for 8 s.
+
+**Fix.** It also asks again once enough recorders have refused a stream for want of room. That is no new poll: it wakes on the streams' own tries.
+
+| 1,680 presses in 20 rooms, on eight disks of 1 MB | Not answered in 10 s, in three seeds |
+|---|--:|
+| Before | 80, 80, 53 |
+| After | 0, 0, 0 |
+
+The first version had the case's own 11,600 presses, and took two minutes, so the test has this smaller one.
+
+## Still so
+
+| When | What happens | Why it was left |
+|---|---|---|
+| Each server has a hundredth of a core | 787 of the 1,680 presses get no answer in 10 s | Not traced. A room could refuse by itself, but a press that waits may still be saved |
+| Live rooms want more than the disks have, as 80 do here | Presses are refused while the shares are 64% full. The refusal now blames the disks, and not the share | The room for marks could be kept free, but a live room's newest base would then go, and the next press needs that |
+
+When all recorders restart, a room takes the first three that answer, and gives each a base, though its own are back a moment later. That makes the second worse.
+The refusal at 72% has [a page of its own](share-full-beside-new-disks.md).
 
 **Tests.** `HoldMaker.NorToAnyOfManyPressesThatWaitTogether`, and `HoldMaker.ABusyRecorderIsAskedAgainOnlyAsTheBudgetAllows` for the other side. `Marks.AFloodersBacklogIsRefusedWithoutAskingForEachPress`.
+`Flood.IsAnswered` and `TightDisks.AnswerAWaitingPressOnceTheyAreBackThoughTheyTakeNoStream`. The two `Flood.DISABLED_*` are expected to fail.

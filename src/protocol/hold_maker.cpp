@@ -408,7 +408,7 @@ class Round {
       others_bytes -= share_bytes;
       usable_bytes = std::min(usable_bytes, others_bytes / others_copies * order_.copies);
     }
-    return 100 * all_held_bytes_ < kFullPercent * usable_bytes;
+    return order_.has_gateways && 100 * all_held_bytes_ < kFullPercent * usable_bytes;
   }
 
   // As when two of eight disks are new, and the gateways have not yet begun to fill them. Moves
@@ -488,10 +488,13 @@ class Round {
     if (suffice_but_for_shares()) {
       result_.only_past_limit = order_.up_to_percent > 0 &&
                                 (refusers_have_room() || shares_are_under(kFullForAllPercent));
+      const bool is_disk = !full_disk_.empty() && shares_are_under(kFullPercent);
       return decide(Answer::kShareFull,
-                    fmt::format("the share of storage for marks is full: {}; the "
+                    fmt::format("{}: {}; the "
                                 "others hold {} of their {}{}. List marks with "
                                 "`tickrec marks`, free some with `tickrec release`, and try again",
+                                is_disk ? "the recorders' disks have no room for marks"
+                                        : "the share of storage for marks is full",
                                 what_had_no_room(held), format_size(full_held_bytes_),
                                 format_size(full_share_bytes_), full_disk_));
     }

@@ -37,6 +37,7 @@ struct HoldOrder {
   KnownZones zones;
   std::vector<Bytes> attached;  // Objects that no recorder has yet; they save a round trip.
   bool borrow = false;          // The session's other recorders probably have the objects.
+  bool has_gateways = true;     // Only they move marks to make room.
   uint32_t up_to_percent = 0;   // As in Keep.
   Bytes saved_window;           // As in Keep.
   ShortOffer short_offer;       // Optional. Tried first with each recorder.

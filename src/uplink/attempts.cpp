@@ -74,6 +74,7 @@ protocol::HoldOrder Attempts::order() {
                             .candidates = streams_.candidates(),
                             .more = std::bind_front(&RecorderPool::more_for_hold, &pool_),
                             .zones = pool_.zones()};
+  order.has_gateways = !session_.options.gateways.empty();
   order.renew = std::bind_front(&Attempts::renew, this);
   // A recorder that lacks objects would only ask for the whole hold.
   if (streams_.established()) order.short_offer = ranges_.offer_of(order.hold);
@@ -121,7 +122,7 @@ protocol::HoldOrder Attempts::order() {
 // The streams never stop trying, so they are the first to know when it is worth asking again.
 os::Task<> Attempts::renew(protocol::HoldOrder& stale) {
   const os::Time deadline = session_.now() + kRound;
-  while (!streams_.flowing() && session_.now() < deadline)
+  while (!streams_.are_heard() && session_.now() < deadline)
     co_await streams_.changed().wait_until(deadline);
   stale = order();
 }

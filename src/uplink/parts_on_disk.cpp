@@ -59,10 +59,10 @@ os::Task<> PartsOnDisk::sync() const {
   if (parts_.empty()) co_return;
   const os::Path& folder = folders_.front();
   try {
-    for (const auto& [id, known] : parts_)
-      disk_.open_to_read(folder / known.part.name)->start_writeback(0, 0);
-    for (const auto& [id, known] : parts_) {
-      const std::shared_ptr<os::File> file = disk_.open_to_read(folder / known.part.name);
+    const std::vector<std::string> names = disk_.list(folder);
+    for (const std::string& name : names) disk_.open_to_read(folder / name)->start_writeback(0, 0);
+    for (const std::string& name : names) {
+      const std::shared_ptr<os::File> file = disk_.open_to_read(folder / name);
       co_await file->sync();
     }
     co_await disk_.sync_folder(folder);

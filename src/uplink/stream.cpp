@@ -67,10 +67,10 @@ os::Task<> Stream::run() {
     refusal_.reset();
     if (!reply) {
       if (session_.now() < asked_at + kAllowedLag) refusal_ = reply.error();
-      const bool is_full = reply.error().cause() == Cause::kDiskFull;
-      has_been_full_ = has_been_full_ || is_full;
+      found_no_room_ = reply.error().cause() == Cause::kDiskFull;
+      has_been_full_ = has_been_full_ || found_no_room_;
       co_await back_off(reply.error().what());
-      if (is_full && is_backlog) co_await os::sleep(session_.loop(), kBacklogRest);
+      if (found_no_room_ && is_backlog) co_await os::sleep(session_.loop(), kBacklogRest);
       continue;
     }
     failing_ = false;

@@ -45,6 +45,7 @@ class Stream {
   bool troubled() const { return troubled_ || session_.now() < left_until_; }
   bool was_answered() const { return boot_ != 0; }
   bool failing() const { return failing_; }
+  bool found_no_room() const { return failing_ && found_no_room_; }  // At its last try.
   // Why it is failing, unless that is for want of an answer in time.
   const std::optional<Error>& refusal() const { return refusal_; }
   // Its recorder has no room for all its rooms' checkpoints.
@@ -102,6 +103,7 @@ class Stream {
   bool told_recipe_works_ = false;
   bool has_been_full_ = false;
   bool failing_ = false;
+  bool found_no_room_ = false;
   std::optional<Error> refusal_;
   bool tight_ = false;
   uint32_t crowd_ = 0;

@@ -70,6 +70,13 @@ bool Streams::flowing() const {
   return machines_that(&Stream::current).size() >= session_.options.copies;
 }
 
+bool Streams::are_heard() const {
+  const auto is_heard = [](const Stream& stream) {
+    return stream.current() || stream.found_no_room();
+  };
+  return machines_that(is_heard).size() >= session_.options.copies;
+}
+
 bool Streams::in_trouble() const {
   return std::ranges::any_of(streams_, &Stream::troubled) && !flowing();
 }

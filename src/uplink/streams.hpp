@@ -20,6 +20,8 @@ class Streams {
   bool is_synced(const Entry& entry) const;
   // Whether `copies` machines are keeping up, or have everything.
   bool flowing() const;
+  // Or would be, but that recorders have no room. Those answer a press, and may have room for that.
+  bool are_heard() const;
   // Whether they are not, for a recorder that has failed or fallen behind. One that is only slow to
   // start is no trouble.
   bool in_trouble() const;

@@ -42,6 +42,21 @@ TEST_F(TightDisks, GetTheBaseThatTheyPassedOverOnceTheyHaveRoom) {
   expect_rerun(pieces_on({"r0:1"}), {Step(0), room.step()}, {"r0:1"});
 }
 
+TEST_F(TightDisks, AnswerAWaitingPressOnceTheyAreBackThoughTheyTakeNoStream) {
+  recorder_options.budget_bytes = 200'000'000;
+  start_all(3);
+  play(20s);
+  answer_to(press(), 5s);  // An empty recorder would expect repair.
+  play(40s);
+  recorders.clear();
+  for (const char* machine : {"r0", "r1", "r2"}) universe.storage(machine).capacity_bytes = 1;
+  const MarkId mark = press();
+  play(2s);
+  for (const os::Address& recorder : options.recorders) start_recorder(recorder);
+  play(7s);
+  EXPECT_TRUE(answers.contains(mark));
+}
+
 TEST_F(TightDisks, DISABLED_GetAnEndedRoomsStepsWithNoGateway) {
   options.base_interval_s = 30;
   recorder_options.budget_bytes = 200'000'000;

@@ -27,6 +27,8 @@ from harness import BIN, run
     ("uplink_test", "FirstBase.DISABLED_ThatIsMadeForAReaderCanBeFetchedAfterManyOthers"),
     ("ledger_test", "ForgottenPurge.DISABLED_DoesNotComeBackFromAnOldDisk"),
     ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
+    ("simulation_test", "Flood.DISABLED_IsAnswered*"),
+    ("simulation_test", "Flood.DISABLED_FillsTheShares*"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
 ])
 def test_in_cpp(program, test):
