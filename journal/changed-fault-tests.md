@@ -207,13 +207,13 @@ A model that wrote none of these read them, and ran what it restored.
 
 | Change | Judgement |
 |---|---|
-| 0ce03baa, the test of two cold stores | **It was looser.** Nothing showed that its first re-run read a store, since the worker shares the command's cache. That re-run now has an empty cache, and must fetch over 1 MB from recorders that hold under 0.5 MB |
+| 0ce03baa, the test of two cold stores | **It was looser.** Nothing showed that its first re-run read a store, since the worker and the command have one home, and so may share a cache. That re-run now has an empty cache, and must fetch over 1 MB from recorders that hold under 0.5 MB |
 | e429b529, the gateway's own outage | It changed the product and no test. `Overload.AGatewayThatWasCutOffCopiesNothing` stands. **No unit test has the new rule,** so another history of that seed may not reach it |
 | 6c2182b3, a condition's flags | It changed the product and no test. Bytes 28 and 36 are where the two layouts of glibc have them. The runtime keeps nothing at byte 28, so the excuse hides no state |
 | `merger_test` | As strict. Both tests are in `station_test`, with the same answers |
 | `split_test` | **It was looser.** `Dealing` lacked three of its cases, which are back: a worker that would end last gets nothing, one core leaves a window whole, and so does `--jobs=1`, in `test_scheduler.py`. A window of one step has no segments to deal |
 | `workers_test` | Six of seven are in `unproved_test` with the same assertions, on 300 marks for 3,000. Fair shares now have a bound from below too. A mark is offered again once its holder drops it, and no longer after 120 s, which is a changed design |
-| `gossip_test` | Every recorder must name exactly the idle workers, which is stricter. **A stopped worker has 30 s to go, where it had 21,** since the news passes one more recorder. The bound on calls is now the fleet's budget of packets, at the same 1,000 workers |
+| `gossip_test` | Every recorder must name exactly the idle workers, which is stricter. **A stopped worker has 30 s to go, where it had 21.** The bound on calls is now the fleet's budget of packets, at the same 1,000 workers |
 | `early_escape_test` | Gone with its class. `idle_time_test` bounds the time spent on hashes, in the long run only |
 | `placement_test` | The bound on hot spots stands. Maps are demanded by `Placing.FourThousandRoomsMeetByMapAndMakeNoHotSpot`, of the recorders that now choose. That an emptied recorder comes first was the old placer's rule |
 
