@@ -90,6 +90,13 @@ TEST_F(Founding, WaitsForASilentKeeperThatOnlyAGatewaysDiskNames) {
   EXPECT_FALSE(confirms());
 }
 
+TEST_F(Founding, StillWaitsOnceThatGatewayHasFallenSilent) {
+  start_emptied_with_no_witness();
+  universe.wires.isolate("east");
+  universe.run_for(1min);
+  EXPECT_FALSE(confirms());
+}
+
 TEST_F(Founding, StillWaitsAfterGatewaysHaveLostPowerTwiceThoughPressesDoNot) {
   for (const char* gateway : {"east", "west"}) cut_power_of(gateway);
   start_emptied_with_no_witness();

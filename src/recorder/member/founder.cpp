@@ -118,10 +118,12 @@ os::Task<Founder::Witnesses> Founder::find_witnesses() {
   while (auto finished = co_await calls.next()) {
     os::Outcome<NameWitnesses::Reply>& reply = finished->outcome;
     if (reply) {
-      witnesses.recorders.insert(reply->recorders().begin(), reply->recorders().end());
+      named_by_[finished->key] = {reply->recorders().begin(), reply->recorders().end()};
     } else if (reply.error().cause() != Cause::kInvalid) {  // An older program knows of no ledger.
       witnesses.are_all_named = false;
     }
+    const std::set<os::Address>& named = named_by_[finished->key];
+    witnesses.recorders.insert(named.begin(), named.end());
   }
   witnesses.recorders.erase(self_.address());
   // A founder that fell silent before it had recruited has taken nobody's changes.

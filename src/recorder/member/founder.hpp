@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "ledger/keeper/keeper.hpp"
 #include "recorder/member/standing.hpp"
 
@@ -70,6 +72,8 @@ class Founder {
   ledger::Lineage waited_for_;              // One that is not yet established.
   std::set<os::Address> silent_witnesses_;  // When they were last asked.
   std::set<os::Address> warned_of_;
+  // Each gateway's last word, which stands while it is silent.
+  std::map<os::Address, std::set<os::Address>> named_by_;
   os::Scope tasks_;
 };
 
