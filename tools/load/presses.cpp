@@ -44,10 +44,16 @@ void Presses::plan(std::vector<PlannedPress> presses) {
 }
 
 os::Task<> Presses::make_all(std::vector<PlannedPress> presses) {
+  double last_s = 0;
   for (const PlannedPress& press : presses) {
     if (press.at_s < run_.joined_s) continue;
+    // A driver that is late must still move a lost machine's rooms first, as the others have.
+    const bool follows_a_move = std::ranges::any_of(run_.workload.events, [&](const Event& event) {
+      return event.kind == Kind::kDestroy && last_s < event.at_s && event.at_s <= press.at_s;
+    });
+    last_s = press.at_s;
     // Even a sleep of no length waits for the loop's next turn, which would stretch a burst.
-    if (press.at_s > run_.now_s()) co_await run_.sleep_until(press.at_s);
+    if (press.at_s > run_.now_s() || follows_a_move) co_await run_.sleep_until(press.at_s);
     if (run_.layout.is_local(run_.layout.machine_of(Role::kRoom, press.rank)))
       scope_.spawn(make(press));
   }
