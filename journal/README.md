@@ -152,6 +152,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Verdicts from exact evidence](verdicts-by-graft.md)
 - [Timing the graft and the ledger](timing-the-graft-and-the-ledger.md)
 - [Timing 0.2.0 against ff0cc037](timing-the-release.md)
+- [Timing 0.4.0: its features, and beside 0.3.0](timing-0.4.0.md)
 - [Checking verdicts on generated games](generated-verdicts.md)
 - [A second reading of the verdicts](second-reading-of-verdicts.md)
 - [What a cached world may answer](cached-worlds.md)
