@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** A mark whose holder restarts before it is enrolled is not surely new, and needs `--by-date`. Three late copies are still believed if all three real holders are silent until the mark is enrolled.
 
-**Test.** `Changes.ACopyThatIsStoredLateDoesNotMakeItsMarkNew`.
+**Test.** `Changes.NorOneThatTheGatewaysHearOfFirst`. The one before it now passes without the fix too.

@@ -443,6 +443,20 @@ TEST_F(Changes, ACopyThatIsStoredLateDoesNotMakeItsMarkNew) {
   EXPECT_EQ(ask(search)->total(), 1);
 }
 
+TEST_F(Changes, NorOneThatTheGatewaysHearOfFirst) {
+  cut({"east", "west"}, {"a", "b", "c"});
+  const Keep keep = keep_of_new_mark();
+  for (const char* holder : {"a", "b", "c"}) ASSERT_TRUE(ask(keep, holder));
+  universe.run_for(45s);
+  ASSERT_TRUE(ask(keep, "d"));
+  universe.run_for(2s);
+  universe.wires.heal();
+  universe.run_for(15s);
+  MarkFilter filter;
+  filter.set_newer_than_ms(40'000);
+  EXPECT_EQ(release_if(to_hex(keep.hold().mark().id()), filter).changed_size(), 1);
+}
+
 TEST_F(Changes, AMarkThatWasSavedWithNoGatewayIsSurelyNew) {
   for (const char* gateway : {"east", "west"}) running.erase(gateway);
   const std::string mark = save_mark({"a", "b", "c"});
