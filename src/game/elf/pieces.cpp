@@ -53,7 +53,7 @@ Bytes PieceTable::encode() const {
   return section;
 }
 
-std::optional<PieceTable> PieceTable::decode(BytesView section) {
+std::optional<PieceTable> PieceTable::decode(BytesView section, Extent extent) {
   if (!section.starts_with(kMagic)) return std::nullopt;
   ByteReader in(section.substr(kMagic.size()));
   PieceTable table;
@@ -70,7 +70,7 @@ std::optional<PieceTable> PieceTable::decode(BytesView section) {
     table.pieces.push_back(piece);
   }
   table.references = read_references(in, table.pieces.size());
-  while (!in.done()) {
+  while (extent == Extent::kWhole && !in.done()) {
     std::string name(in.sized());
     table.debug_sections.push_back({std::move(name), read_references(in, table.pieces.size())});
   }

@@ -65,8 +65,9 @@ struct PieceTable {
   std::vector<DebugSection> debug_sections;
 
   Bytes encode() const;
+  enum class Extent : uint8_t { kWhole, kWithoutDebugSections };
   // Nothing if it is of another version. Throws kInvalid or kDamaged.
-  static std::optional<PieceTable> decode(BytesView section);
+  static std::optional<PieceTable> decode(BytesView section, Extent extent = Extent::kWhole);
 };
 
 // It fills the code that a graft has replaced. No instruction starts with it.
