@@ -1,5 +1,8 @@
 #include "uplink/first_world_file.hpp"
 
+#include <utility>
+
+#include "base/limits.hpp"
 #include "format/checkpoint.hpp"
 #include "uplink/unsent_file.hpp"
 
@@ -7,6 +10,9 @@ namespace tickrec::uplink {
 namespace {
 
 constexpr size_t kHeadBytes = 2 * sizeof(uint64_t);
+// Linux caches an aligned write of this size in one large piece, which is far cheaper to get and to
+// free than its pages (journal/short-rooms.md).
+constexpr size_t kWriteBytes = 512 * limits::kKiB;
 
 Bytes head_of(BytesView chunk, uint64_t hash) {
   Bytes head;
@@ -19,11 +25,15 @@ Bytes head_of(BytesView chunk, uint64_t hash) {
 
 void write_first_world(shared_memory::RoomFeed& room, os::File& file) {
   uint64_t at = 0;
+  Bytes waiting;
+  waiting.reserve(kWriteBytes + kHeadBytes + format::kChunkBytes);
   room.read_first_world([&](BytesView chunk, uint64_t hash) {
-    file.write(at, head_of(chunk, hash));
-    file.write(at + kHeadBytes, chunk);
-    at += kHeadBytes + chunk.size();
+    waiting.append(head_of(chunk, hash)).append(chunk);
+    if (waiting.size() < kWriteBytes) return;
+    file.write(std::exchange(at, at + kWriteBytes), BytesView(waiting).substr(0, kWriteBytes));
+    waiting.erase(0, kWriteBytes);
   });
+  file.write(at, waiting);
 }
 
 std::optional<format::Packed> pack_first_world(os::File& file,
