@@ -13,6 +13,9 @@ constexpr int kTimePerAllowance = 10;
 // Linux lets ordinary users change priorities only ten times a second in all.
 constexpr os::Duration kMostAllowance = 100ms;
 constexpr os::Duration kTimeOfPress = 1s;
+// At twice this its rooms begin to take it for silent, and to send their bases elsewhere (rule 39).
+constexpr os::Duration kLagOfStarving = 1s;
+constexpr os::Duration kTimeToCatchUp = 5s;
 
 }  // namespace
 
@@ -34,6 +37,7 @@ os::Task<> Priority::run() {
     update();
     const os::Time began = loop_.now();
     co_await os::sleep(loop_, kLookEvery);
+    if (loop_.lag() >= kLagOfStarving) behind_until_ = loop_.now() + kTimeToCatchUp;
     const os::Duration before = std::exchange(used, cpu_time_());
     allowance += (loop_.now() - began) / kTimePerAllowance - (used - before);
     allowance = std::clamp(allowance, os::Duration(), kMostAllowance);
@@ -42,7 +46,7 @@ os::Task<> Priority::run() {
 }
 
 void Priority::update() {
-  const bool wanted = is_light_ || loop_.now() < pressed_until_;
+  const bool wanted = is_light_ || loop_.now() < std::max(pressed_until_, behind_until_);
   if (wanted != is_raised_ && set_(wanted)) is_raised_ = wanted;
 }
 

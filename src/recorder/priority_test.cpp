@@ -58,6 +58,18 @@ TEST_F(RecordersPriority, IsRaisedForAPressWhateverItsWork) {
   EXPECT_FALSE(is_raised);
 }
 
+TEST_F(RecordersPriority, IsRaisedForAWhileOnceItIsFarBehind) {
+  work(50, 1s);
+  process.host().loop.note_lag(900ms);
+  work(50, 1s);
+  ASSERT_FALSE(is_raised);
+  process.host().loop.note_lag(3s);
+  work(50, 4s);
+  EXPECT_TRUE(is_raised);
+  work(50, 2s);
+  EXPECT_FALSE(is_raised);
+}
+
 TEST_F(RecordersPriority, IsSetAgainIfTheSystemRefuses) {
   work(0, 1s);
   is_refused = true;

@@ -19,11 +19,21 @@ constexpr os::Duration kTimeForRecipe = 3s;
 constexpr os::Duration kTimeForTrial = 2min;
 constexpr os::Duration kPatienceForTrial = 3s;
 constexpr os::Duration kTimeForWarning = 8s;
-// An ended room whose recorders do not have its log by then goes to the disk, which takes the base.
+// An ended room that has not found its recorders by then goes to the disk, which takes the base.
 constexpr os::Duration kTimeToEnd = 2s;
+// The same if they are neither silent nor failing, but still lack its log. From the disk it would
+// cost them three bases.
+constexpr os::Duration kTimeForLateRecorders = 30s;
 
 bool is_first_base(const Entry& entry) {
   return entry.kind() == Piece::BASE && entry.steps().first == Step();
+}
+
+std::optional<StateHash> first_hash(History& history) {
+  const Entry* run = history.latest(Piece::LOG, Step());
+  if (run == nullptr) return std::nullopt;
+  const std::optional<Bytes> content = history.read(ObjectId(run->piece.objects(0)));
+  return content ? format::decode_run(*content).front().hash : std::nullopt;
 }
 
 // A waypoint or a second base would name the first one's keys.
@@ -58,17 +68,19 @@ FirstPacking::FirstPacking(LiveSession& session, History& history,
   }
 }
 
-void FirstPacking::poll(bool are_streams_flowing, bool are_streams_in_trouble) {
-  if (session_.recipe.is_base_needed || history_.latest(Piece::BASE) != nullptr) return;
+void FirstPacking::poll(StreamsState streams) {
+  if (session_.recipe.is_base_needed) return;
   const os::Time now = session_.now();
   if (session_.ended) ended_at_ = std::min(ended_at_, now);
-  const bool is_late = !are_streams_flowing && (now >= session_.opened + protocol::kShortLife ||
-                                                now - kTimeToEnd >= ended_at_);
+  const os::Time due = !session_.ended
+                           ? session_.opened + protocol::kShortLife
+                           : ended_at_ + (streams.are_placed ? kTimeForLateRecorders : kTimeToEnd);
+  const bool is_late = !streams.are_flowing && now >= due;
   const std::optional<StepRange> log = history_.unbroken_log();
   const bool has_gap = session_.room.last_dropped_step() || (log && log->first > Step());
-  if (are_streams_in_trouble || is_late || has_gap) return session_.need_first_base();
+  if (streams.have_lost_a_recorder || is_late || has_gap) return session_.need_first_base();
   // It was being packed only in case of a press.
-  if (session_.ended) session_.put_off_first_base(true);
+  if (session_.ended && history_.latest(Piece::BASE) == nullptr) session_.put_off_first_base(true);
 }
 
 FirstBase::FirstBase(LiveSession& session, History& history, protocol::ObjectSender& object_sender)
@@ -109,10 +121,8 @@ void FirstBase::hear(const protocol::Store::Reply& reply, const os::Address& add
 }
 
 void FirstBase::add_recipe() {
-  const Entry* run = history_.latest(Piece::LOG, Step());
-  if (run == nullptr || history_.latest(Piece::RECIPE) != nullptr) return;
-  const Bytes content = history_.read(ObjectId(run->piece.objects(0))).value();
-  if (const std::optional<StateHash> hash = format::decode_run(content).front().hash)
+  if (history_.latest(Piece::RECIPE) != nullptr) return;
+  if (const std::optional<StateHash> hash = first_hash(history_))
     history_.add(format::pack_recipe(*hash));
 }
 
@@ -149,12 +159,20 @@ os::Task<> FirstBase::run() {
   offer();
 }
 
+// Whether a recipe is on its way to this recorder, or to another that will try it. One that is slow
+// to take that would be slower to take a base.
+bool FirstBase::is_only_late() const {
+  return !session_.recipe.is_base_needed && first_hash(history_) &&
+         (!has_recipe_ || session_.options.copies > 1);
+}
+
 // The session's recipe is tried by the first recorder that is ready to, on another machine.
 os::Task<> FirstBase::prove() {
   LiveSession::Recipe& recipe = session_.recipe;
   const bool is_elsewhere = recorder_.machine() != session_.options.machine;
-  const os::Time deadline = session_.now() + kTimeForRecipe;
+  const os::Time began = session_.now();
   while (!is_proven()) {
+    const os::Time deadline = began + (is_only_late() ? kTimeForLateRecorders : kTimeForRecipe);
     if (has_recipe_ && is_elsewhere && !recipe.has_worked && recipe.trial.expired()) {
       const auto trial = std::make_shared<bool>();
       recipe.trial = trial;

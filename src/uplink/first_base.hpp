@@ -35,6 +35,7 @@ class FirstBase {
 
   bool is_proven() const { return has_worked_here_ && session_.recipe.has_worked; }
   bool has_ended_unmarked() const { return session_.ended && !session_.recipe.is_pressed; }
+  bool is_only_late() const;
   void add_recipe();
   void offer();
   os::Task<> run();
@@ -61,7 +62,12 @@ class FirstPacking {
  public:
   FirstPacking(LiveSession& session, History& history, const protocol::ObjectSender& object_sender);
 
-  void poll(bool are_streams_flowing, bool are_streams_in_trouble);
+  struct StreamsState {
+    bool are_flowing;
+    bool are_placed;
+    bool have_lost_a_recorder;
+  };
+  void poll(StreamsState streams);
 
  private:
   LiveSession& session_;

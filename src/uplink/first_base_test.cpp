@@ -78,6 +78,15 @@ class YoungRoom : public TestRig {
     return count;
   }
 
+  uint64_t unsent_bytes() {
+    uint64_t bytes = 0;
+    for (const auto& [name, file] : universe.storage("room").names) {
+      if (name.parent_path() == "unsent")
+        bytes += file->cached.pages.size() * sim::Content::kPageBytes;
+    }
+    return bytes;
+  }
+
   // From one recorder alone.
   uint64_t steps_to_rerun(const os::Address& recorder) {
     const std::vector<Piece> pieces = pieces_on({recorder});
@@ -417,6 +426,42 @@ TEST(FirstBase, IsNotPackedForRecordersThatAreOnlySlow) {
   EXPECT_LT(rig.bytes_sent, kFewBytes);
 }
 
+// They answer pings, but take seconds over all else.
+TEST(FirstBase, IsNotPackedForRecordersThatAreLate) {
+  YoungRoom rig;
+  rig.play_another();  // So that they have the build.
+  rig.let_other_rooms_end_young();
+  std::vector<os::Timer> delays;
+  for (const os::Address& address : rig.options.recorders) {
+    sim::Wires::Receiver& receiver = rig.universe.wires.receivers.at(address);
+    receiver = [&, receive = receiver](const auto& call, const sim::Wires::Respond& respond) {
+      if (!protocol::request_in<protocol::Store>(call.payload)) return receive(call, respond);
+      delays.push_back(rig.universe.scheduler.after(3500ms, [=] { receive(call, respond); }));
+    };
+  }
+  rig.bytes_sent = 0;
+  rig.start_uplink();
+  rig.play(4s);
+  EXPECT_TRUE(rig.end());
+  EXPECT_EQ(rig.room.checkpoints_packed, 0);
+  EXPECT_LT(rig.bytes_sent, kFewBytes);
+}
+
+TEST(FirstBase, ThatIsPackedStaysOffTheDiskDuringTheTrial) {
+  YoungRoom rig;
+  rig.options.unsent = "unsent";
+  for (FakeWorker* worker : rig.workers) worker->time_for_call = 9s;
+  rig.start_uplink();
+  rig.play(2s);
+  ASSERT_GT(rig.room.checkpoints_packed, 0);
+  rig.room.end(shared_memory::RoomState::Phase::kExited);
+  rig.universe.run_for(6s);
+  EXPECT_EQ(rig.unsent_bytes(), 0);
+  for (auto& [address, process] : rig.recorders) process.pause();
+  rig.universe.run_for(40s);
+  EXPECT_GT(rig.unsent_bytes(), kBaseBytes);
+}
+
 TEST(FirstBase, GoesToTheDiskIfItsUplinkIsStoppedDuringTheTrial) {
   YoungRoom rig;
   rig.options.unsent = "unsent";
@@ -428,12 +473,7 @@ TEST(FirstBase, GoesToTheDiskIfItsUplinkIsStoppedDuringTheTrial) {
   rig.universe.run_for(1s);
   ASSERT_EQ(rig.room.checkpoints_packed, 0);
   rig.uplink_process().run(rig.uplink->keep_unsent());
-  uint64_t bytes = 0;
-  for (const auto& [name, file] : rig.universe.storage("room").names) {
-    if (name.parent_path() == "unsent")
-      bytes += file->cached.pages.size() * sim::Content::kPageBytes;
-  }
-  EXPECT_GT(bytes, kBaseBytes);
+  EXPECT_GT(rig.unsent_bytes(), kBaseBytes);
 }
 
 TEST(FirstBase, IsNotSentForARoomThatEndsWhileItsKeysWaitForIdleTime) {

@@ -81,6 +81,10 @@ bool Streams::in_trouble() const {
   return std::ranges::any_of(streams_, &Stream::troubled) && !flowing();
 }
 
+bool Streams::has_lost_a_recorder() const {
+  return !std::ranges::all_of(streams_, std::bind_front(&Streams::is_sound, this)) && !flowing();
+}
+
 bool Streams::drained() const {
   return machines_that(&Stream::drained).size() >= session_.options.copies;
 }

@@ -25,6 +25,9 @@ class Streams {
   // Whether they are not, for a recorder that has failed or fallen behind. One that is only slow to
   // start is no trouble.
   bool in_trouble() const;
+  // The same, but not for one that is only late.
+  bool has_lost_a_recorder() const;
+  bool are_placed() const { return streams_.size() >= session_.options.copies; }
   uint64_t progress() const { return object_sender_.progress(); }
   bool drained() const;
   // Whether a recorder has ever taken anything.

@@ -114,6 +114,8 @@ os::Task<> UnsentKeeper::run() {
   co_await keep_while_marks_wait();
   // No room is left to start another uplink, or to keep the spool if this one is killed.
   while (context_.checkpoints.restarting_log()) co_await context_.history.grew().wait();
+  // A recipe that waits for its trial goes no sooner because its base happens to be packed.
+  while (!session_.recipe.is_base_needed && !has_unsaved_marks()) co_await context_.polled.wait();
   if (context_.streams.flowing() || !context_.streams.established()) {
     const os::Duration grace = has_unsaved_marks() ? kGraceWithMarks : kGraceWithoutMarks;
     const os::Time latest = session_.now() + kGraceWithoutBacklog;

@@ -144,7 +144,9 @@ class Uplink::Parts {
       pool_.hurry();
       history_.grew().notify();
     }
-    first_packing_->poll(streams_.flowing(), streams_.in_trouble());
+    first_packing_->poll({.are_flowing = streams_.flowing(),
+                          .are_placed = streams_.are_placed(),
+                          .have_lost_a_recorder = streams_.has_lost_a_recorder()});
     rescue_.poll();
     if (is_alive || unsent_.has_copy_of_end()) presence_.note_nothing_is_hidden();
     marks_.polled.notify();
