@@ -23,11 +23,11 @@ Bytes head_of(BytesView chunk, uint64_t hash) {
 
 }  // namespace
 
-void write_first_world(shared_memory::RoomFeed& room, os::File& file) {
+void write_first_world(const ReadWorld& read_world, os::File& file) {
   uint64_t at = 0;
   Bytes waiting;
   waiting.reserve(kWriteBytes + kHeadBytes + format::kChunkBytes);
-  room.read_first_world([&](BytesView chunk, uint64_t hash) {
+  read_world([&](BytesView chunk, uint64_t hash) {
     waiting.append(head_of(chunk, hash)).append(chunk);
     if (waiting.size() < kWriteBytes) return;
     file.write(std::exchange(at, at + kWriteBytes), BytesView(waiting).substr(0, kWriteBytes));

@@ -7,8 +7,9 @@
 // together may put that off for seconds. docs/formats/rescue.md has the layout.
 namespace tickrec::uplink {
 
-// The file is left short if the world leaves the room's memory meanwhile.
-void write_first_world(shared_memory::RoomFeed& room, os::File& file);
+// As RoomFeed::read_first_world. The file is left short if that stops early.
+using ReadWorld = std::function<bool(const shared_memory::RoomFeed::TakeChunk&)>;
+void write_first_world(const ReadWorld& read_world, os::File& file);
 // The first base. Nothing if the file is short or damaged.
 std::optional<format::Packed> pack_first_world(os::File& file,
                                                const shared_memory::SessionStart& start);

@@ -183,7 +183,7 @@ void RescueKeeper::run(const std::stop_token& stop) {
 // An earlier uplink's is written over with the same bytes.
 void RescueKeeper::copy_first_world(uint64_t world_bytes) try {
   require_room(2 * world_bytes);
-  write_first_world(session_.room,
+  write_first_world([this](const auto& take) { return session_.room.read_first_world(take); },
                     *session_.host.disk.open(files_->first_world(), os::Disk::IfMissing::kCreate));
 } catch (const Error& error) {
   log::debug("the first world is not among the rescue files", "why", error.what());
