@@ -53,3 +53,19 @@ It made 17 calls for its five holds, 11 reports to gateways and 4 calls of the l
 
 A recorder that has sent a gateway 100 reports in a row now sends it eight a second. That cut the gateways' time from 408 ms a second to 157 in two runs at a load of about 40, and the whole by about a seventh.
 **3 ms is out of this design's reach.** It allows five calls, and the window and its enrolment take those. The next steps would be one call for the three last holds, and no shortcut for a game that catches up in less time than one costs.
+
+## A second profile
+
+The same 40 rooms and 100 presses a second, at a load of about 150, took 15.3 ms a press: 10.3 at recorders, 3.1 in uplinks and 1.8 at gateways. That includes what they use with no presses. Nothing was changed for it.
+
+| Of the recorders' time | Part |
+|---|--:|
+| Taking a hold into the store, with its write | 24% |
+| `malloc` and `free`, in all callers | 19% |
+| Sending, with TLS | 12% |
+| The threads that sync and read | 10% |
+| Parsing | 9% |
+| Waiting in `epoll_wait` | 8% |
+
+Three runs side by side tried glibc's settings. Recorders took 11.2 ms a press as they are, 10.7 without fast bins, and 10.0 with 2,000 blocks of each size in the thread's cache. The last can be set only in the environment, and neither was taken.
+So no local change gives more than a tenth. A hold comes to about 2.7 ms on its three recorders and its uplink, so the window alone nearly uses up the 3.

@@ -71,4 +71,48 @@ Putting a trial off lost an unmarked short session under default settings, if it
 The build that put trials off was not run beside it, so it is not known how much of that is the waiting. At 10 a second on all cores, at a load of 35, every press was saved, and a room took 440 ms:
 178 in its own process, 113 in its uplink, 58 for its trial, 43 at recorders and gateways, and 51 in the driver and bots. Twelve cores allow 300 at 40 a second. The driver had 2,650 descriptors open beside about 230 rooms.
 
-The next steps are to count a recorder that is only late as no failure for a room that is just a recipe, and to write the rescue file of the first world without its zeroes.
+## Late is not lost
+
+A profile of 100 rooms on six shared cores repeated the collapse: none of 27 presses was answered in time, and a room cost 670 ms. 544 of 713 rooms went to the disk, the first after 8 s, long before most calls timed out.
+From there a sender gives each recorder a whole base. So the wrong guess was that timeouts start it. Four loops were cut, and were not timed apart.
+
+| When | The room then | Now |
+|---|---|---|
+| Its base was packed in case of a press, as in all of a first batch | Went to the disk 2 s after its end, though its trial was in line | It waits as one does that has not packed |
+| A stream was late, or had not caught up 2 s after the end | Packed, and went to the disk | Only a recorder that the room leaves counts, or 30 s |
+| A recorder had not taken the recipe in 3 s | Sent it the base | 30 s |
+| A recorder used over a tenth of a core | Had a third of a room's weight, among hundreds of them | It is raised for 5 s once it is a second behind |
+
+The price: the last steps of an unmarked short room, whose recorders answer pings but take nothing, are for up to 30 s only in the rescue files. Those survive a kill, but not a power cut.
+
+With 45 rooms on three cores, old and new side by side at a load of 180 to 250, 34 and 7 of about 330 rooms went to the disk, and an uplink took 53 and 43 ms.
+That load starved the driver too, so most presses met no room. The uplinks' logs show 8 and 7 slow marks, all saved and verified.
+
+## Where a room's time goes
+
+By `perf`, in ms for each room, at 9 a second and a load of 70 to 90. The same build took 277 in all on three cores that it filled, so a figure can be compared only within one run.
+
+| Part | ms | Of which |
+|---|--:|---|
+| The room | 155 | 40 to copy step 0 into shared memory, and about 15 to free that. 27 for the kernel to find the world's own memory |
+| The rescue file of step 0 | 45 | 21 to write, and 9 to remove |
+| The rest of the uplink | 52 | |
+| Trials, and the players of re-runs | 67 | |
+| Recorders and gateways | 38 | |
+| Two presses a second, each re-run twice: the commands | 72 | It does not grow with the rooms |
+| The driver, its bots and its commands | 38 | |
+
+Most is the kernel finding and freeing 4 KiB pages. A small program timed the ways to fill 40 MB and free it, in ms.
+
+| Way | Shared memory | A file on ext4 |
+|---|--:|--:|
+| As it was: page faults; two unaligned writes for each chunk | 51 to 61 | 28 |
+| `MADV_POPULATE_WRITE` first | 44 to 57 | |
+| `pwrite`, and then `MADV_POPULATE_READ` | 41 to 50 | |
+| `pwrite` alone | 34 to 37 | |
+| **Aligned writes of 512 KiB** | | **16 to 20** |
+| The same after `fallocate` | | 11 to 13 |
+
+Aligned writes were taken. Side by side they cut the rescue thread from 36 to 31 ms, and the uplink's other thread, which removes the file, from 48 to 44.
+`fallocate` would have the device allocate and discard 1.6 GB a second. `pwrite` alone leaves the copy's pages unmapped, so a step that helps with a checkpoint would take page faults, against rule 49.
+The next step is to map them in `PageCopy::prepare`, which would save about 20 ms.
