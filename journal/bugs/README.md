@@ -299,7 +299,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A flag of an optimised main loop hides a change](optimised-flag-equivalent.md): **partly fixed**
 - [Characters that move into a string hide a change](moved-chars-to-string-equivalent.md)
 - [A module's function has another address in its library than in the module](module-callback-has-two-addresses.md): **partly fixed**
-- [A list had a purged mark, and did not say that it could be that old](emptied-gateway-lists-purged-mark.md): **open**
+- [A list had a purged mark, and did not say that it could be that old](emptied-gateway-lists-purged-mark.md)
 - [A server's decoder is not compared once a message has differed](decoder-behind-message-proved.md): **partly fixed**
 - [A patch to an optimised main loop was equivalent, though it changed its variables](optimised-main-loop-equivalent.md)
 - [A leak that was put off by one join was proved, if that player stayed](joiners-leak-proved.md)

@@ -83,7 +83,7 @@ A seed takes about 5 s of a core, and 10,000 were not run. Since 400000, gateway
 Each was to have 2,000 seeds. The first two were stopped for a further fix, and the last for lack of time. Batches that were under way are not counted.
 Earlier, seeds 21 and 67 of `--bins` [found a fault](full-zone-stops-repair.md).
 
-A further run at c101d288 met seed 4445092 of `--old`, which [is not mended](emptied-gateway-lists-purged-mark.md).
+A further run at c101d288 met seed 4445092 of `--old`, which [was mended later](emptied-gateway-lists-purged-mark.md).
 
 Seed 700334 of `--changes` passes at 164f8930 and with the first code above. That shows nothing of its cause: it failed in [a build from the middle of other work](../thinning-the-bin.md#seeds), which was not at hand.
 What is left of seed 420432 is [K3](what-no-server-can-know.md).

@@ -54,6 +54,21 @@ TEST_F(LateReports, OfAMarkThatWasPurgedBeforeTheGatewayStarted) {
   expect_confirmed_list_of(0);
 }
 
+TEST_F(LateReports, ThatCannotBeCheckedLeaveAListWithNoAge) {
+  const format::Hold hold = new_hold();
+  purge(hold);
+  start_gateway("west");
+  universe.run_for(1min);
+  introduce_late_recorder();
+  expect_confirmed_list_of(0);
+  cut({"west"}, {"a", "b", "c", "d", "e", "f"});
+  EXPECT_TRUE(list().as_of().has_stale_ms());
+  late.add(hold);
+  server.run(report());
+  const protocol::SearchMarks::Reply listed = list();
+  EXPECT_TRUE(listed.marks().empty() || !listed.as_of().has_stale_ms());
+}
+
 TEST_F(LateReports, OfAMarkThatWasPurgedBeforeItHadARow) {
   const format::Hold hold = new_hold();
   introduce_late_recorder();

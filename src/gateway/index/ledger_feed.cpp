@@ -29,6 +29,16 @@ std::vector<Bytes> followed_rows() {
           Bytes(kTotalsKey)};
 }
 
+bool may_show_marks_with_no_row(const Marks& marks) {
+  constexpr size_t kMostRead = 100;
+  const std::vector<MarkId> ids = marks.unvouched(kMostRead);
+  return ids.size() == kMostRead || std::ranges::any_of(ids, [&](const MarkId& id) {
+           Mark spare;
+           const Mark* const mark = marks.peek(id, spare);
+           return mark != nullptr && !mark->standing;
+         });
+}
+
 }  // namespace
 
 LedgerFeed::LedgerFeed(os::Host& host, Index& index, ledger::NoteFile note_file)
@@ -287,10 +297,12 @@ os::Task<protocol::AsOf> LedgerFeed::refresh() {
   as_of.set_version(version());
   if (!has_edits || index_.yet_to_be_upgraded() != nullptr) co_return as_of;
   as_of.set_confirmed(static_cast<bool>(confirmed));
-  // A snapshot does not name purges, so until its doubts are settled a purged mark looks new.
-  const bool is_settled = settled_snapshot_ == index_.marks().snapshot() ||
-                          (index_.marks().doubts().empty() && last_round_done_ == rounds_begun_);
-  if (!confirmed && is_loaded() && is_settled && follower_.confirmed_at() != os::Time::min())
+  if (confirmed || !is_loaded() || follower_.confirmed_at() == os::Time::min()) co_return as_of;
+  // A snapshot does not name purges, so until its doubts are settled a purged mark looks new. So
+  // does one that a slow recorder has reported since.
+  const Marks& marks = index_.marks();
+  if ((marks.doubts().empty() && last_round_done_ == rounds_begun_) ||
+      (settled_snapshot_ == marks.snapshot() && !may_show_marks_with_no_row(marks)))
     as_of.set_stale_ms((host_.loop.now() - follower_.confirmed_at()) / 1ms + 1);
   co_return as_of;
 }
