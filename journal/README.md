@@ -23,6 +23,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Where the time went at 0.3.0, on 100 and 1,000 machines](where-time-goes-0.3.0.md)
 - [The rebuilt fleet on 100 machines](fleet-on-100-machines.md)
 - [The rebuilt fleet at full size](fleet-at-full-size.md)
+- [Screenshots that were stored and not listed](unlisted-screenshots.md)
 - [Simulating a fleet whose packets are dear](fleet-simulation.md)
 - [Starting a thousand machines together](fleet-start.md)
 - [A flood of marks in a large fleet](flood-of-marks.md)
