@@ -229,3 +229,8 @@ One run of `limits.toml --scale 0.5` followed on the same machines, with 3,207 p
 | A third of the recorders down | 3 to save | 4.4; **20.2** | 0.13; **5.8**, and one never |
 
 **Honest shedding is new.** Of 602,256 screenshots that were said to be stored, the audit did not list 866, on two machines. [Its queries probably failed](unlisted-screenshots.md), and no loss was found.
+
+## The fourth run
+
+**The question.** Recorders now read large requests off their loop, and raise their priority when they are behind. Young rooms wait longer for late recorders. All three could change the start, when every room and holder makes its first world.
+Does `fleet.toml` still hold its gates on 100 machines? If so, what are the release's figures on 1,000, and does `limits.toml` now hold Honest shedding?
