@@ -34,7 +34,8 @@ bool Dispatcher::may_order(const RecorderId& actor, size_t batch) const {
   const auto connected = connected_until_.find(actor);
   const bool may_call = (connected != connected_until_.end() && now < connected->second) ||
                         connections_.ready_at() <= now;
-  return may_call && running_ < kOrdersInAll * host_.budget.pace() && has_room(actor, batch);
+  return may_call && running_ < kOrdersInAll * host_.budget.pace() &&
+         has_room({actor, Way::kOut}, batch);
 }
 
 bool Dispatcher::is_failing() const {
@@ -42,9 +43,9 @@ bool Dispatcher::is_failing() const {
   return last_failed_ > lately && last_done_ < lately;
 }
 
-Dispatcher::Load Dispatcher::load_of(const RecorderId& recorder) const {
+Dispatcher::Load Dispatcher::load_of(const Port& port) const {
   Load total;
-  const auto found = loads_.find(recorder);
+  const auto found = loads_.find(port);
   if (found == loads_.end()) return total;
   for (const auto& [batch, load] : found->second) {
     total.orders += load.orders;
@@ -53,29 +54,35 @@ Dispatcher::Load Dispatcher::load_of(const RecorderId& recorder) const {
   return total;
 }
 
-uint64_t Dispatcher::window_of(const RecorderId& recorder) const {
-  const auto found = windows_.find(recorder);
+const Dispatcher::Window* Dispatcher::find_window(const Port& port) const {
+  const auto found = windows_.find(port);
   const bool is_known =
       found != windows_.end() && host_.loop.now() < found->second.changed + kWindowLife;
-  return kLeastWindow + (is_known ? found->second.bytes : 0);
+  return is_known ? &found->second : nullptr;
 }
 
-bool Dispatcher::has_room(const RecorderId& recorder, size_t batch) const {
-  const Load total = load_of(recorder);
-  return total.orders < kOrdersAtOnce &&
-         (total.bytes < window_of(recorder) || loads_.at(recorder).contains(batch));
+uint64_t Dispatcher::window_of(const Port& port) const {
+  const Window* window = find_window(port);
+  return kLeastWindow + (window != nullptr ? window->bytes : 0);
 }
 
-void Dispatcher::fit_window(const RecorderId& recorder, const std::string& zone, uint64_t bytes,
-                            os::Duration took) {
+bool Dispatcher::has_room(const Port& port, size_t batch) const {
+  const Load own = load_of(port);
+  const Load other = load_of({port.first, port.second == Way::kIn ? Way::kOut : Way::kIn});
+  return own.orders + other.orders < kOrdersAtOnce &&
+         (own.bytes < window_of(port) || loads_.at(port).contains(batch));
+}
+
+void Dispatcher::fit_window(const End& end, uint64_t bytes, os::Duration took) {
   const os::Time now = host_.loop.now();
   std::erase_if(windows_, [&](const auto& any) { return now >= any.second.changed + kWindowLife; });
-  const bool was_in_use = 2 * load_of(recorder).bytes >= window_of(recorder);
-  Window& window = windows_[recorder];
+  const bool was_in_use = 2 * load_of(end.port).bytes >= window_of(end.port);
+  Window& window = windows_[end.port];
   window.changed = now;
+  window.peers.insert(end.peer);
   const double rate =
       static_cast<double>(bytes) / std::chrono::duration<double>(took + 1ms).count();
-  const double best = window.best_rates[zone] = std::max(window.best_rates[zone], rate);
+  const double best = window.best_rates[end.kind] = std::max(window.best_rates[end.kind], rate);
   if (rate >= kRateToGrow * best && was_in_use)
     window.bytes = std::min(window.bytes + bytes, kMostWindow - kLeastWindow);
   if (rate < kRateToShrink * best) window.bytes -= std::min(window.bytes, bytes / 2);
@@ -86,6 +93,11 @@ os::Duration Dispatcher::time_for(const Burden& burden) {
   return 5s + 1ms * (burden.bytes / (4 * limits::kKiB));
 }
 
+Dispatcher::End Dispatcher::end_at(const Port& port, const Recorder& peer) const {
+  const Window* window = find_window(port);
+  return {port, peer.id, {peer.info.zone(), window == nullptr || !window->peers.contains(peer.id)}};
+}
+
 Dispatcher::Ends Dispatcher::take_on(const Burden& burden) {
   const os::Time now = host_.loop.now();
   if (connections_.is_full(now))
@@ -93,10 +105,11 @@ Dispatcher::Ends Dispatcher::take_on(const Burden& burden) {
   if (std::exchange(connected_until_[burden.actor->id], now + kConnectionLife) <= now)
     connections_.spend(now, 1);
   ++running_;
-  Ends ends{{burden.actor->id, burden.target->info.zone()},
-            {burden.target->id, burden.actor->info.zone()}};
-  for (const auto& [recorder, zone] : ends) {
-    Load& load = loads_[recorder][burden.batch];
+  Ends ends{end_at({burden.actor->id, Way::kOut}, *burden.target)};
+  if (burden.target != burden.actor)
+    ends.push_back(end_at({burden.target->id, Way::kIn}, *burden.actor));
+  for (const End& end : ends) {
+    Load& load = loads_[end.port][burden.batch];
     ++load.orders;
     load.bytes = std::max(load.bytes, burden.bytes);
   }
@@ -106,13 +119,13 @@ Dispatcher::Ends Dispatcher::take_on(const Burden& burden) {
 os::Task<os::Outcome<>> Dispatcher::see_through(Ends ends, size_t batch, os::Task<uint64_t> order) {
   const os::Time began = host_.loop.now();
   os::Outcome<uint64_t> outcome = co_await os::attempt(std::move(order));
-  for (const auto& [recorder, zone] : ends) {
-    if (!outcome) windows_.erase(recorder);
+  for (const End& end : ends) {
+    if (!outcome) windows_.erase(end.port);
     if (outcome && *outcome >= kBytesWorthTiming)
-      fit_window(recorder, zone, *outcome, host_.loop.now() - began);
-    std::map<size_t, Load>& batches = loads_.at(recorder);
+      fit_window(end, *outcome, host_.loop.now() - began);
+    std::map<size_t, Load>& batches = loads_.at(end.port);
     if (--batches.at(batch).orders == 0) batches.erase(batch);
-    if (batches.empty()) loads_.erase(recorder);
+    if (batches.empty()) loads_.erase(end.port);
   }
   --running_;
   ++(outcome ? done_ : failed_);

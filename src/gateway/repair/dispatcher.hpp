@@ -21,13 +21,17 @@ struct Burden {
 // Gives repair orders, and keeps their budget (rule 40): so much at a time for each recorder, so
 // that F8 stays fast, and so many in all and new connections a second, so that this gateway does.
 // A recorder is given more bytes at a time for as long as that makes its orders little slower.
+// A link carries both ways at once, so what it sends and what it takes have a window each.
 class Dispatcher {
  public:
   explicit Dispatcher(os::Host& host);
 
   bool may_order(const RecorderId& actor, size_t batch) const;
+  bool may_take(const RecorderId& target, size_t batch) const {
+    return has_room({target, Way::kIn}, batch);
+  }
   bool has_room(const Burden& burden) const {
-    return may_order(burden.actor->id, burden.batch) && has_room(burden.target->id, burden.batch);
+    return may_order(burden.actor->id, burden.batch) && may_take(burden.target->id, burden.batch);
   }
 
   // The order counts from this call until the task ends, which says whether it worked.
@@ -51,18 +55,33 @@ class Dispatcher {
   bool is_failing() const;
 
  private:
+  enum class Way : uint8_t { kOut, kIn };
+  using Port = std::pair<RecorderId, Way>;
+
   struct Load {
     unsigned orders = 0;
     uint64_t bytes = 0;  // Of the largest.
   };
 
+  // Orders of one kind are about as fast as each other, unless they wait for each other.
+  struct Kind {
+    std::string zone;  // At the other end.
+    bool is_first;     // Between those two. From afar, their new connections start slowly.
+
+    auto operator<=>(const Kind&) const = default;
+  };
   struct Window {
-    uint64_t bytes = 0;                        // Beyond the least.
-    std::map<std::string, double> best_rates;  // Of one order, by the zone at its other end.
+    uint64_t bytes = 0;                 // Beyond the least.
+    std::map<Kind, double> best_rates;  // Of one order.
+    std::set<RecorderId> peers;         // Of the orders that were timed.
     os::Time changed;
   };
-  // The recorders of an order, each with the other's zone.
-  using Ends = std::map<RecorderId, std::string>;
+  struct End {
+    Port port;
+    RecorderId peer;
+    Kind kind;
+  };
+  using Ends = std::vector<End>;
 
   template <typename Reply>
   static os::Task<uint64_t> bytes_sent_by(os::Task<Reply> call) {
@@ -83,18 +102,20 @@ class Dispatcher {
     if (!done) co_return done.error();
     co_return reply;
   }
-  Load load_of(const RecorderId& recorder) const;
-  uint64_t window_of(const RecorderId& recorder) const;
-  void fit_window(const RecorderId& recorder, const std::string& zone, uint64_t bytes,
-                  os::Duration took);
-  bool has_room(const RecorderId& recorder, size_t batch) const;
+  Load load_of(const Port& port) const;
+  // Null unless it has been in use lately.
+  const Window* find_window(const Port& port) const;
+  uint64_t window_of(const Port& port) const;
+  void fit_window(const End& end, uint64_t bytes, os::Duration took);
+  bool has_room(const Port& port, size_t batch) const;
+  End end_at(const Port& port, const Recorder& peer) const;
   static os::Duration time_for(const Burden& burden);
   Ends take_on(const Burden& burden);
   os::Task<os::Outcome<>> see_through(Ends ends, size_t batch, os::Task<uint64_t> order);
 
   os::Host& host_;
-  std::map<RecorderId, std::map<size_t, Load>> loads_;  // By batch.
-  std::map<RecorderId, Window> windows_;
+  std::map<Port, std::map<size_t, Load>> loads_;  // By batch.
+  std::map<Port, Window> windows_;
   unsigned running_ = 0;
   std::map<RecorderId, os::Time> connected_until_;
   os::Allowance connections_;

@@ -8,6 +8,8 @@ namespace {
 using Kind = RepairOrder::Kind;
 
 constexpr size_t kPlansInRound = 250;  // Requests get a turn between rounds.
+// A recorder that waited for one busy target would leave about two fifths of all links idle.
+constexpr int kSessionsLookedAhead = 16;
 // Enough to keep every recorder busy. The rest stay on disk until their turn.
 constexpr size_t kMostInHand = 10'000;
 // An order's effect shows in the next inventory. Until then the same plan would be made again.
@@ -151,9 +153,10 @@ void Repairer::review_due() {
     agenda_.erase(agenda_.begin());
     due_.erase(mark);
     if (const auto order = plan(mark)) {
-      queues_[order->actor->id].insert(
+      queues_[order->actor->id].insert_or_assign(
           {index_.marks().find(mark)->state == protocol::MarkSummary::RELEASED, order->kind,
-           order->copies_left, order->batch * lot_factor_, mark});
+           order->copies_left, order->batch * lot_factor_, mark},
+          Planned{order->target->id, order->batch});
     }
   }
 }
@@ -233,13 +236,34 @@ bool Repairer::start_some() {
     if (turn == queues_.end()) turn = queues_.begin();
     auto& [actor, queue] = *turn;
     last_turn_ = actor;
-    while (plans_left > 0 && !queue.empty() && start(actor, *queue.begin())) {
-      queue.erase(queue.begin());
-      --plans_left;
-    }
+    while (plans_left > 0 && !queue.empty() && start_next(actor, queue)) --plans_left;
     if (queue.empty()) queues_.erase(turn);
   }
   return plans_left < kPlansInRound;
+}
+
+bool Repairer::start_next(const RecorderId& actor, Queue& queue) {
+  const auto urgency = [](const Turn& turn) {
+    return std::tuple(turn.is_binned, turn.kind, turn.copies_left);
+  };
+  const auto first = queue.begin();
+  auto chosen = first;
+  if (!start(actor, first->first)) {
+    for (int looked = 0;
+         chosen == first || !dispatcher_.may_take(chosen->second.target, chosen->second.batch);
+         ++looked) {
+      Turn last_of_session = chosen->first;
+      last_of_session.mark = last_mark_id();
+      chosen = queue.upper_bound(last_of_session);
+      if (looked == kSessionsLookedAhead || chosen == queue.end() ||
+          urgency(chosen->first) != urgency(first->first) ||
+          !dispatcher_.may_order(actor, chosen->second.batch))
+        return false;
+    }
+    if (!start(actor, chosen->first)) return false;
+  }
+  queue.erase(chosen);
+  return true;
 }
 
 bool Repairer::start(const RecorderId& actor, const Turn& turn) {

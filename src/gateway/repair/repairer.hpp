@@ -40,7 +40,11 @@ class Repairer {
 
     auto operator<=>(const Turn&) const = default;
   };
-  using Queue = std::set<Turn>;
+  struct Planned {
+    RecorderId target;
+    size_t batch;
+  };
+  using Queue = std::map<Turn, Planned>;
   // To whom, and whether of a released mark: a live one may find room where that finds none.
   using Offer = std::pair<RecorderId, bool>;
   struct Refusal {
@@ -63,6 +67,8 @@ class Repairer {
   bool is_over_budget(const RepairOrder& order, const Mark& mark);
   // False if every mark that it looked at must wait.
   bool start_some();
+  // The first, or else one as urgent that need not wait for its target. False if there is none.
+  bool start_next(const RecorderId& actor, Queue& queue);
   // False if the mark must wait for a recorder, and keep its place.
   bool start(const RecorderId& actor, const Turn& turn);
   os::Task<os::Outcome<>> give(const MarkId& mark, const RepairOrder& order);

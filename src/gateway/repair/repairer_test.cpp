@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "gateway/repair/dispatcher.hpp"
 #include "gateway/small_cluster.hpp"
 
 namespace tickrec::gateway {
@@ -86,6 +87,49 @@ TEST_F(RepairerTest, AFarSiteIsFilledAtHalfItsLinksSpeedOrMore) {
   EXPECT_LT(universe.now() - began, 2 * universe.wires.far_link.time_per_byte * all);
   universe.run_for(5s);
   for (const std::string& mark : marks) EXPECT_EQ(holders_of(mark).size(), 4);
+}
+
+TEST_F(RepairerTest, ATargetThatIsBusyHoldsUpNoCopyToAnother) {
+  constexpr size_t kMarks = 16;
+  running.erase("west");
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_recorder(name, "", 2'000'000'000);
+  universe.run_for(kGrace);
+  std::vector<std::pair<os::Address, os::Address>> orders;  // From and to.
+  for (auto& [address, receiver] : universe.wires.receivers) {
+    receiver = [&, deliver = receiver](const auto& request, const auto& respond) {
+      const auto order = request_in<CopyHolds>(request.payload);
+      if (order) orders.emplace_back(request.to, order->to().address());
+      if (order && orders.size() == 1)
+        return held_back.push_back([=] { deliver(request, respond); });
+      deliver(request, respond);
+    };
+  }
+  for (size_t i = 0; i < kMarks; ++i) {
+    Keep keep = keep_of_new_mark();
+    keep.mutable_hold()->mutable_pieces()->rbegin()->set_bytes(20'000'000);  // It fills a window.
+    for (const char* name : {"a", "b"}) ASSERT_EQ(ask(keep, name)->answer(), Keep::Reply::HELD);
+  }
+  ASSERT_TRUE(universe.run_until([&] { return !orders.empty(); }, 2 * kGrace));
+  universe.run_for(3s);
+  const size_t meanwhile = orders.size();
+  deliver_held_back();
+  ASSERT_EQ(orders.size(), kMarks);
+  for (size_t i = 1; i < kMarks; ++i) {
+    const bool had_to_wait =
+        orders[i].first == orders[0].first || orders[i].second == orders[0].second;
+    EXPECT_EQ(had_to_wait, i >= meanwhile) << i;
+  }
+}
+
+TEST_F(RepairerTest, ARecorderTakesOneLargeCopyWhileItSendsAnother) {
+  std::array<Recorder, 3> recorders;
+  for (Recorder& recorder : recorders) recorder.id = user.host().random.id<RecorderId>();
+  const auto& [a, b, c] = recorders;
+  Dispatcher dispatcher(user.host());
+  const auto order = dispatcher.give({&a, &b, 1, 20'000'000}, CopyHolds());
+  EXPECT_TRUE(dispatcher.has_room({&b, &a, 2}));
+  EXPECT_FALSE(dispatcher.has_room({&a, &c, 2}));
+  EXPECT_FALSE(dispatcher.has_room({&c, &b, 2}));
 }
 
 TEST_F(RepairerTest, ARepairGoesElsewhereIfItsTargetCannotBeReached) {
