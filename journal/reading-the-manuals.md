@@ -2,7 +2,7 @@
 
 Tests show that a system call behaved once, on one kernel. So the code was read beside what is
 promised: the kernel's `userfaultfd.rst` and `pagemap.rst`, the pages for `PAGEMAP_SCAN`, `mremap`
-and `fsync`, OpenSSL's `SSL_CTX_set_verify`, and `zstd.h`. tickrec uses no SQLite.
+and `fsync`, OpenSSL's `SSL_CTX_set_verify`, and `zstd.h`. S3 and SQLite came later, and are [below](#s3).
 
 | The manual says | The code | Result |
 |---|---|---|
@@ -98,3 +98,33 @@ For the rest of OpenID Connect, and RFCs 7009, 7636, 8252 and 9207, it had no te
 | Encode the client's id and secret before Basic. Use PKCE with S256, `state`, the answer's `iss`, and `prompt=consent` for offline access | Does | Agrees |
 | An error that comes back with the browser may not be the provider's | The page shows its text, as text, without checking `state` | Left: it needs a sign-in pending in that tab, and grants nothing |
 | Only the issuer and `sub` identify a person | Tokens' ids come from those. A name may come from `preferred_username` and the provider's host | Left. If that host is also the studio's mail domain and people choose their user names, one can take another's name in lists and edits, but not their role |
+
+## S3
+
+Read beside Amazon's pages on errors, conditional writes, `GetObject`'s permissions and archived objects, and a report of a refused upload in another client's tracker. The rows that say "as known" were not looked up again. Only MinIO has been run.
+
+| The service says | The code | Result |
+|---|---|---|
+| A request that gets `InternalError` should be made again, and `SlowDown` means to go slower | Made each once. One such answer among thousands ended a whole backup, and failed a holder's part in a re-run | Fixed: up to three repeats, with pauses, from the process's one budget |
+| Of two conditional writes at once, one may get 409, and should be repeated | Took only 412 for "it is there". Recorders that started together tried again at their next look, and a backup failed | Fixed, by the same |
+| A write that got `InternalError` may have taken effect | `Bucket` promises no more than that, and a repeat has the same bytes | Agrees |
+| A bucket with a default retention refuses an upload that has no checksum header | Sent only the signed SHA-256, so no backup could be made in a locked bucket | Fixed: `Content-MD5`, which other stores know too. Not tried on such a bucket |
+| A missing key gets 403, not 404, without the right to list | Calls a file missing only on `NoSuchKey`, and the manual asks for that right | Agrees |
+| An archived object gets `InvalidObjectState` | Such a pack stops counting as a copy after the grace, and the manual forbids the rule | Agrees |
+| Reads and listings see every finished write; a listing may be short and not the last (as known) | Relies on the first. Ends a listing only on `IsTruncated` false | Agrees |
+| One upload takes up to 5 GB (as known) | Files are up to 32 MiB, so there are no uploads in parts to abandon | Agrees |
+| A signature lasts 15 minutes (as known) | Signs each repeat afresh. A wrong clock shows as the store's own message | Agrees |
+
+## SQLite
+
+Read beside the pages on `sqlite3_reset` and quotations of that on `journal_mode`. The rest is as known.
+
+| The library says | The code | Result |
+|---|---|---|
+| A statement that has been stepped refuses new arguments until it is reset | Kept one statement for each text, and ignored the refusal. A query inside the same query would have given the outer one's rows. We found no caller that does that | Fixed: it gets a second statement |
+| With no journal, a crash in a transaction corrupts the file | SQLite never sees the file. Its pages go to new places, and a synced map names one whole state | Agrees |
+| With no journal, a rollback is undefined, and a statement that fails stays half done | Never rolls back. After any failure nothing is saved, and the index is made again | Agrees |
+| SQLite checks no page's bytes | Each page has a hash in the map | Agrees |
+| `SQLITE_BUSY` comes from another connection | There is one, and the folder is locked | Agrees |
+| The page at 1 GiB is never written | A page that was never written reads as zeros. The index of a million marks is over 2 GB | Agrees |
+| A short read must fill the rest with zeros | It does | Agrees |
