@@ -25,6 +25,17 @@ ashfall_patched(planted game/world.cpp)
 set_source_files_properties(${CMAKE_CURRENT_BINARY_DIR}/planted.cpp PROPERTIES
   COMPILE_DEFINITIONS PLANTED_PATCH INCLUDE_DIRECTORIES ${CMAKE_CURRENT_SOURCE_DIR}/..)
 
+# The same with one more field in its World, so that it cannot take the recorded world over.
+file(READ game/world.hpp header)
+string(REPLACE "  uint32_t enemies_killed" "  uint64_t added = 0;\n  uint32_t enemies_killed" header "${header}")
+file(GENERATE OUTPUT new_field/game/world.hpp CONTENT "${header}")
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS game/world.hpp)
+set(planted_sources ${game_sources} ${CMAKE_CURRENT_BINARY_DIR}/planted.cpp)
+list(REMOVE_ITEM planted_sources game/world.cpp)
+tickrec_add_game(ashfall_new_field SOURCES ${planted_sources})
+target_include_directories(ashfall_new_field BEFORE PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/new_field)
+add_dependencies(ashfall_new_field ashfall_planted)  # It makes planted.cpp.
+
 # The test variant can lose a log record on purpose.
 file(GLOB server_sources CONFIGURE_DEPENDS server/*.cpp wire/*.cpp)
 tickrec_program(ashfall-server SOURCES ${server_sources} LINKS tickrec_games_common dep::fmt)

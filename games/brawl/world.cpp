@@ -49,6 +49,10 @@ struct World {
     field.advance(1.0 / synthetic::kStepsPerSecond);
     for (const Hit& hit : field.hits) script.call("on_hit", hit.shot, hit.victim);
     hits += field.hits.size();
+#ifdef NEW_FIELD  // For a patch that cannot take the recorded world over.
+    [[gnu::used]] static uint64_t added = 0;
+    ++added;
+#endif
     tickrec::planted::apply(number, hits, never_read);
     if (number % kStepsBetweenTips != 0) return;
     send_a_tip();

@@ -1,5 +1,6 @@
 #include "rerun/intervals/interval_job.hpp"
 
+#include <numeric>
 #include <ranges>
 
 #include "base/container.hpp"
@@ -27,6 +28,11 @@ class IntervalJob {
       : recording_(recording), intervals_(intervals), bounds_{intervals.steps.first} {
     choose_joints();
     bounds_.push_back(intervals.steps.last);
+    for (size_t end = 1; end < bounds_.size() && !intervals.own_prints.empty(); ++end) {
+      const auto prints = intervals.own_prints.subspan(bounds_[end - 1].number() + 1,
+                                                       bounds_[end] - bounds_[end - 1]);
+      prints_[bounds_[end]] = std::accumulate(prints.begin(), prints.end(), uint64_t{0}, add_print);
+    }
   }
 
   Agreement play(const IntervalWorkers* workers) {
@@ -69,7 +75,7 @@ class IntervalJob {
   void choose_joints() {
     const StepRange steps = intervals_.steps;
     std::set<Step> all;
-    if (!intervals_.own_last_hash) {
+    if (intervals_.own_prints.empty()) {
       for (const Step step : checkpoints_among(recording_, steps)) all.insert(step);
     }
     for (const auto& [step, hash] : intervals_.trail.stones()) {
@@ -110,11 +116,9 @@ class IntervalJob {
     for (const Step step : bounds_ | std::views::drop(first + 1)) {
       IntervalPlay::End& end = *play.add_ends();
       end.set_step(step.number());
-      if (!intervals_.own_last_hash) continue;
-      end.set_hash(static_cast<uint64_t>(step == bounds_.back() ? *intervals_.own_last_hash
-                                                                : stones_.at(step)));
+      if (prints_.contains(step)) end.set_prints(prints_.at(step));
     }
-    play.set_has_own_layout(intervals_.own_last_hash.has_value());
+    play.set_has_own_layout(!intervals_.own_prints.empty());
     play.set_decodes_inputs(intervals_.decodes_inputs);
     const auto& globals = intervals_.builds.patch_player.watched_globals;
     play.mutable_watched_globals()->insert(globals.begin(), globals.end());
@@ -163,7 +167,8 @@ class IntervalJob {
   const Intervals& intervals_;
   std::vector<Step> bounds_;  // The first step, and the last of each interval.
   std::map<Step, StateHash> stones_;
-  std::mutex mutex_;  // For the next, while plays run.
+  std::map<Step, uint64_t> prints_;  // By an interval's last step, for a layout of its own.
+  std::mutex mutex_;                 // For the next, while plays run.
   std::optional<BareWorld> parting_;
 };
 

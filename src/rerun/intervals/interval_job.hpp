@@ -32,9 +32,9 @@ struct Intervals {
   IntervalPlay::Start start = IntervalPlay::RECORDED_WORLD;
   std::optional<BareWorld> recorded;  // Of the first step, if the caller has it.
   bool decodes_inputs = false;
-  // For a patch with a layout of its own: the hash that it must end with. Checkpoints are then of
-  // no use, and it is split only at the trail's stones.
-  std::optional<StateHash> own_last_hash;
+  // For a patch with a layout of its own: the print that it must have in each step, from step 0.
+  // Checkpoints are then of no use, and it is split only at the trail's stones.
+  std::span<const uint64_t> own_prints;
   Trail trail;
   unsigned cores = 1;
   std::shared_ptr<const IntervalWorkers> workers;

@@ -1,5 +1,7 @@
 #include "rerun/intervals/interval_play.hpp"
 
+#include <xxhash.h>
+
 #include "base/log.hpp"
 #include "base/readings.hpp"
 #include "game/runtime/instructions.hpp"
@@ -29,11 +31,6 @@ StepRange steps_of(const IntervalPlay& play) {
 
 bool has_checkpoint(Recording& recording, Step step) {
   return Step(recording.plan({step, step}).checkpoint().steps().first()) == step;
-}
-
-bool has_stray_reading(const Answer& answer) {
-  return std::ranges::count(unpack_readings(answer.readings()), ingame::kReportSubject,
-                            &Reading::path) > 0;
 }
 
 class Walker {
@@ -80,7 +77,7 @@ class Walker {
     if (!start) return false;
     seen_ = {start->step, start->hash};
     last_stone_ = start->step;
-    patched_.emplace(recording_.session(), *std::move(start), hashed_steps(), options());
+    patched_.emplace(recording_.session(), *std::move(start), steps_, options());
     if (is_watched_) {
       patched_->player().world().before_each_step([this](const Answer& next) {
         if (!is_as_logged(patched_->next_record(), next)) keep_seen_world();
@@ -154,10 +151,6 @@ class Walker {
     return {steps_.first, StateHash{original.answer().hash()}, original.player().world().save()};
   }
 
-  StepRange hashed_steps() const {
-    return play_.has_own_layout() ? StepRange{steps_.last, steps_.last} : steps_;
-  }
-
   ReplayOptions options() const {
     ReplayOptions options{.player = builds_.patch_player,
                           .watch = is_watched_,
@@ -167,7 +160,6 @@ class Walker {
     options.player.watched_globals = {play_.watched_globals().begin(),
                                       play_.watched_globals().end()};
     for (const IntervalPlay::End& end : play_.ends()) options.joints.emplace_back(end.step());
-    if (play_.has_own_layout()) options.shown_steps = options.joints;
     return options;
   }
 
@@ -195,12 +187,14 @@ class Walker {
     if (original_ && !play_.decodes_inputs() && has_checkpoint(recording_, patched_->step()))
       original_.reset();
     interval_.set_last_alike(patched_->step().number());
+    uint64_t prints = 0;
     while (patched_->step() < last) {
       if (at_hand_.stop.stop_requested()) return false;
       patched_->advance();
       const Answer& answer = patched_->answer();
       if (!is_alike(patched_->record(), answer)) return false;
-      if (play_.has_own_layout() && patched_->step() == last && answer.hash() != end.hash())
+      prints = add_print(prints, print_of(answer));
+      if (play_.has_own_layout() && patched_->step() == last && prints != end.prints())
         return false;
       note_alike();
       if (is_watched_ && !answer.withholds_world()) note_world(last);
@@ -308,6 +302,17 @@ class Walker {
 };
 
 }  // namespace
+
+uint64_t print_of(const Answer& step) { return add_print(step.hash(), step.decoded_inputs()); }
+
+uint64_t add_print(uint64_t digest, uint64_t print) {
+  return XXH3_64bits_withSeed(&print, sizeof print, digest);
+}
+
+bool has_stray_reading(const Answer& step) {
+  return std::ranges::count(unpack_readings(step.readings()), ingame::kReportSubject,
+                            &Reading::path) > 0;
+}
 
 bool leaves_more_than_its_world(const Answer& step) {
   return step.has_other_outside_globals() || step.has_left_other_files() ||

@@ -23,8 +23,14 @@ struct BareWorld {
 // Nothing unless that very step has a checkpoint in reach. Throws as open_steps() does.
 std::optional<BareWorld> restore_checkpoint(Recording& recording, Step step);
 
-// Whether a patch's step has left what a new process would lack, or rests on a result of the
-// processor's that the live room did not have.
+// Stands for the world after a hashed step, and for what a server has decoded in it.
+uint64_t print_of(const Answer& step);
+// Takes the next step's print into a digest of those before it, which starts as 0.
+uint64_t add_print(uint64_t digest, uint64_t print);
+
+// Whether a patch's step rests on a result of the processor's that the live room did not have.
+bool has_stray_reading(const Answer& step);
+// Whether it does, or has left what a new process would lack.
 bool leaves_more_than_its_world(const Answer& step);
 
 // What a play can have and give only within its caller's process.

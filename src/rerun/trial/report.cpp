@@ -168,12 +168,6 @@ std::string patch_lines(const Report& report) {
   if (report.cut_short)
     text += fmt::format("Cut short: {} {}\n", cut_short_text(report), report.cut_short->why.advice);
   text += method_line(report);
-  if (report.method == Method::kFromStep0 && report.steps.first != Step(0) && !report.loaded) {
-    text +=
-        "Before that, its values were compared only at checkpoints. With --from 0 they are in "
-        "every "
-        "step.\n";
-  }
   if (report.is_confirmed) text += "Confirmed in a room of its own, from step 0.\n";
   return text + untried_line(report) + start_lines(report) + report.recorded_files.line();
 }

@@ -46,9 +46,11 @@ bool have_same_values(const types::WorldView& original, const types::WorldView& 
   return found.values.empty() && !found.unsettled && found.redefined.empty();
 }
 
-bool have_other_values(const types::WorldView& original, const types::WorldView& patched,
-                       const types::Comparison::Options& options) {
-  return !types::Comparison(original, patched, options).compare().values.empty();
+types::Changes changes_of(const Replay& original, const Replay& patched) {
+  types::Changes changes;
+  add_changes(original, changes);
+  add_changes(patched, changes);
+  return changes;
 }
 
 SideBySide::SideBySide(const Replay& original, const Replay& patched,
@@ -77,9 +79,7 @@ void SideBySide::compare(const std::vector<types::Difference>& other_reasons) {
   const bool is_unsettled = report_.possible_difference.has_value();
   if (is_unsettled && other_reasons.empty() && files.empty() && !is_due()) return;
   if (patched_.at_end()) worlds_.expect_end();
-  types::Changes changes;
-  add_changes(original_, changes);
-  add_changes(patched_, changes);
+  types::Changes changes = changes_of(original_, patched_);
   // Messages come first. Once one differs the verdict stands, and values only explain it.
   const bool only_explains = !other_reasons.empty() && files.empty() && !is_unsettled;
   types::Differences found = only_explains

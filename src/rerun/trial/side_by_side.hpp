@@ -9,9 +9,8 @@ namespace tickrec::rerun {
 bool have_same_values(const types::WorldView& original, const types::WorldView& patched,
                       const types::Comparison::Options& options);
 
-// Whether some value certainly differs.
-bool have_other_values(const types::WorldView& original, const types::WorldView& patched,
-                       const types::Comparison::Options& options);
+// What either of two watched replays has changed in its last step.
+types::Changes changes_of(const Replay& original, const Replay& patched);
 
 // Compares the values of two builds whose bytes differ, step after step. It explains a difference,
 // and cannot make one vanish (rule 20). Both replays are watched, and must outlive its last use.

@@ -13,11 +13,12 @@ namespace {
 namespace fs = std::filesystem;
 
 // It is part of each name, so that no release reads another's files.
-constexpr int kVersion = 1;
+constexpr int kVersion = 2;
 constexpr uint64_t kMostBytes = 2'000'000'000;
 // Each costs a graft to try.
 constexpr size_t kMostTried = 4;
 constexpr size_t kNameLetters = 32;
+constexpr uint64_t kNoDoubt = UINT64_MAX;
 
 std::string name_for(BytesView bytes) {
   return format::object_id(bytes).hex().substr(0, kNameLetters);
@@ -52,7 +53,7 @@ std::vector<fs::path> WorldCache::recent_files() const {
 }
 
 // A file starts with a checksum of the rest.
-std::optional<Snapshot> WorldCache::read(const fs::path& file) const {
+std::optional<OwnWorld> WorldCache::read(const fs::path& file) const {
   try {
     const Bytes content = read_file(file);
     ByteReader reader(content);
@@ -66,7 +67,11 @@ std::optional<Snapshot> WorldCache::read(const fs::path& file) const {
     cached.library = SharedBytes::for_processes(Bytes(sized()));
     cached.program = std::make_shared<types::Program>(cached.library);
     format::decompress_into(sized(), cached.world->bytes());
-    return cached;
+    OwnPast past;
+    if (const auto doubt = reader.fixed<uint64_t>(); doubt != kNoDoubt) past.doubt = Step(doubt);
+    while (past.prints.size() <= cached.step.number())
+      past.prints.push_back(reader.fixed<uint64_t>());
+    return OwnWorld{std::move(cached), std::move(past)};
   } catch (const Error& error) {
     log::debug("cached world not read", "error", error.what());
     return std::nullopt;
@@ -78,7 +83,8 @@ void WorldCache::note_use(const fs::path& file) {
   fs::last_write_time(file, fs::file_time_type::clock::now(), gone);
 }
 
-void WorldCache::keep(const Snapshot& reached) const {
+void WorldCache::keep(const OwnWorld& world) const {
+  const auto& [reached, past] = world;
   try {
     Bytes content;
     ByteWriter writer(content);
@@ -90,6 +96,8 @@ void WorldCache::keep(const Snapshot& reached) const {
     writer.fixed<uint64_t>(reached.world->view().size());
     add_sized(reached.library);
     add_sized(format::compress(reached.world->view()));
+    writer.fixed<uint64_t>(past.doubt ? past.doubt->number() : kNoDoubt);
+    for (const uint64_t print : past.prints) writer.fixed(print);
     fs::create_directories(folder_);
     write_file(file_of(reached.library), name_for(content) + content, 0600);
     trim_folder(folder_, kMostBytes);

@@ -6,6 +6,17 @@
 
 namespace tickrec::rerun {
 
+// How a patch came from step 0 to a world of its own.
+struct OwnPast {
+  std::vector<uint64_t> prints;  // Of each step: see print_of().
+  std::optional<Step> doubt;     // The first step that was not shown to be as the original's.
+};
+
+struct OwnWorld {
+  Snapshot snapshot;
+  OwnPast past;
+};
+
 // The worlds that patched builds have reached at one step of one session, by playing from step 0.
 // Any number of processes may share or delete its files, and nothing about it can fail a re-run.
 class WorldCache {
@@ -19,9 +30,9 @@ class WorldCache {
   // A few, of any builds, the most recently used first.
   std::vector<std::filesystem::path> recent_files() const;
   // Nothing if it is gone or damaged.
-  std::optional<Snapshot> read(const std::filesystem::path& file) const;
+  std::optional<OwnWorld> read(const std::filesystem::path& file) const;
   static void note_use(const std::filesystem::path& file);
-  void keep(const Snapshot& reached) const;
+  void keep(const OwnWorld& world) const;
   // The way to that file's world.
   Trail trail_to(const std::filesystem::path& file) const {
     return {folder_.parent_path(), file.filename().native()};
