@@ -35,7 +35,16 @@ One report changed. A patch that fills a cache otherwise still differs in the st
 
 ## New fields
 
-A first attempt must play from step 0, since the new field has no past anywhere else. It now leaves stones, and its values are compared at each checkpoint while its game runs ahead.
+A first attempt must play from step 0, since the new field has no past anywhere else. It leaves stones on its way.
+Its values were at first compared only at checkpoints, which [passed a brief difference](bugs/brief-difference-passes.md).
+
+| Way to compare every step | Processor time | On two cores | |
+|---|--:|--:|---|
+| Play alone, and compare the intervals afterwards if the window passes | 3 S | 2 S | It misses the must of 1.3 S + 2 G, though a patch that differs pays nothing |
+| Compare the intervals behind the leading play | 3 S | 1.5 S | It misses too, and gains only where comparing costs more than playing |
+| **Play the original beside it** | 2 S | S | Chosen. In the reference room, comparing costs under 2% of the two plays |
+| Treat it as `--from 0` | 2 S | S | A proof would start at step 0, and any early doubt would slow every later step |
+
 A later attempt is grafted onto it, plays the window at once as a preview, and then follows the stones by the same pass. If it stops or leaves a doubt in the window, its own library plays from step 0 as before.
 Only the latest attempt that it can be grafted onto is followed, since the window is played first.
 

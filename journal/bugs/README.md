@@ -274,6 +274,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
+- [A patch with a new field passed though it differed for a moment before the window](brief-difference-passes.md)
 - [After an outage, a list took a mark's age from its room's calendar](outage-leaves-rooms-date.md)
 - ["Share full" was said at 72%](share-full-beside-new-disks.md)
 - [A recorded server read an asset in place of another file of its name](asset-hides-a-namesake.md): **partly fixed**
@@ -817,8 +818,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 - [Rooms that came back from a partition had every recorder surveyed](returning-rooms-survey.md)
 - [A server that calls `tickrec_parallel_for` does not link](server-lacks-parallel-for.md)
-- [A real change is `inconclusive` if the patch also reshapes a struct that the game casts](cast-struct-doubts-a-change.md): **open**
-- [A true fix is `inconclusive` if its check fails once a lobby's player has come back](early-joiner-rejoins-closed-lobby.md): **open if the game notes a refused join**
+- [A real change is `inconclusive` if the patch also reshapes a struct that the game casts](cast-struct-doubts-a-change.md): **narrowed**
+- [A true fix is `inconclusive` if its check fails once a lobby's player has come back](early-joiner-rejoins-closed-lobby.md): **narrowed**
 - [A server's C++ library did not link if two of its files used one template](library-with-shared-template.md)
 - [An early copy of a keeper's disk was not fenced](early-copy-of-a-keeper.md)
 - [A recipe that never worked keeps its session listed](untried-recipe-stays-listed.md)

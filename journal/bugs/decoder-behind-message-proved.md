@@ -15,6 +15,8 @@ To doubt every parting was the plain fix. But a server that keys its packets by 
 **What stays.** A decoder whose code is unchanged, and which decodes otherwise because of state that the patch has changed, cannot be told from one whose key has moved.
 
 **Cost.** One process for each step at which the last probe no longer agrees. A patch that is no graft cannot be probed. So its proof is now `inconclusive` on a keyed server: rebase the mark first.
+0.3.0 proved such a fix, but unsoundly: it also proves one whose decoder doubles a later move (`test_nor_is_a_changed_decoder_proved_if_the_patch_has_a_world_of_its_own`).
+A probe from a converted world was considered. It would give a new field its first value, and so excuse a decoder that was changed to depend on that field.
 
 **Test.** In `tests/e2e/servers/test_patched_servers.py`: `test_the_decoder_still_counts_after_a_message_has_differed` and `test_a_key_that_has_moved_is_told_from_a_decoder_that_has_changed`. Both were seen to fail without the fix.
 What stays has an expected failure: `test_and_from_one_that_the_patchs_state_has_changed`.

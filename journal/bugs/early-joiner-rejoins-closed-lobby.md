@@ -10,9 +10,13 @@ Both builds must also fail in that very step with neither the comebacks nor thos
 
 To count a join only if moving it moves the bug was rejected. It would prove a larger pool for a leak that shows at the last joiner's first shot.
 
-**What stays.** A game that notes a refused join in its world, and one whose original fails without those players' inputs. The tester's five games were not kept, so only the reduced one was tried.
+A game may also note a refused join. That could be the very leak, as when late players get a watcher's seat from the same pool. 0.3.0 proved a larger pool for three such games, so its answer was unsound there.
+The failure is now set aside only if the inputs of those who come back change no step's hash in either build, and the patch passes a play in which they stay, while strangers make the visits and are noted too.
+The first version looked only at the last hash, and proved a larger pool for a game that lets known players back in: a later step had overwritten what their inputs did.
 
-**Cost.** Up to four long plays and two short ones, only after such a failure.
+**What stays.** A game whose original fails without those players' inputs. The tester's five games were not kept, so only reduced ones were tried.
 
-**Test.** In `tests/e2e/checks/test_obligations.py`: `test_a_fix_is_not_doubted_for_a_join_that_a_closed_lobby_ignores`, which was an expected failure, and the test after it.
+**Cost.** Up to eleven long plays and two short ones, only after such a failure.
+
+**Test.** In `tests/e2e/checks/test_obligations.py`: `test_a_fix_is_not_doubted_for_a_join_that_a_closed_lobby_ignores_or_counts`, and the two tests after it.
 What stays has an expected failure in `test_open_luck.py`.

@@ -72,6 +72,47 @@ Play with_fewer(Play play, uint16_t kind, const std::set<uint32_t>& clients, siz
   return play;
 }
 
+// Up to that step, those players have none.
+Play with_inputs_only_after(Play play, Step step, const std::set<uint32_t>& clients) {
+  const Play idle = with_fewer(play, TICKREC_ACTION_INPUT, clients, 0);
+  std::ranges::copy_n(idle.records.begin(), step - play.records.front().step + 1,
+                      play.records.begin());
+  return play;
+}
+
+// The least numbers that the play does not use, one for each of those players.
+std::map<uint32_t, uint32_t> strangers_for(const std::set<uint32_t>& clients, const Play& play) {
+  std::set<uint32_t> used;
+  for (const StepRecord& record : play.records) {
+    for (const Action& action : unpack_actions(record.actions)) used.insert(action.client);
+  }
+  std::map<uint32_t, uint32_t> strangers;
+  for (uint32_t next = 1; const uint32_t client : clients) {
+    while (used.contains(next)) ++next;
+    strangers[client] = next++;
+  }
+  return strangers;
+}
+
+// Each of those players stays after its first join, and its stranger makes its later visits.
+Play with_visits_by(const std::map<uint32_t, uint32_t>& strangers, Play play) {
+  std::map<uint32_t, size_t> joins;
+  for (StepRecord& record : play.records | std::views::drop(1)) {
+    Bytes kept;
+    for (Action action : unpack_actions(record.actions)) {
+      const bool is_join = action.kind == TICKREC_ACTION_JOIN;
+      if (strangers.contains(action.client) && (is_join || action.kind == TICKREC_ACTION_LEAVE)) {
+        const size_t visit = joins[action.client] += is_join ? 1 : 0;
+        if (visit <= 1 && !is_join) continue;
+        if (visit > 1) action.client = strangers.at(action.client);
+      }
+      append_action(kept, action);
+    }
+    record.actions = std::move(kept);
+  }
+  return play;
+}
+
 }  // namespace
 
 // Both builds may stop at the repeat of what no room has twice, such as a backend's reply. The laps
@@ -357,7 +398,7 @@ PlayResult Plays::try_comebacks_of(const std::set<uint32_t>& clients, Contenders
 // Their leaves were made up only so that they could join again. That shows nothing if the game no
 // longer takes joins. The failure must also be none that the patch has put off: both builds have it
 // in that step, though those players neither come back nor act.
-bool Plays::fails_for_a_closed_lobby(Contenders lane, const PlayResult& failed,
+bool Plays::fails_for_a_closed_lobby(Contenders& lane, const PlayResult& failed,
                                      const std::set<uint32_t>& clients) const {
   const Play once = with_fewer(failed.play, TICKREC_ACTION_JOIN, clients, 1);
   const Play idle = with_fewer(once, TICKREC_ACTION_INPUT, clients, 0);
@@ -366,16 +407,43 @@ bool Plays::fails_for_a_closed_lobby(Contenders lane, const PlayResult& failed,
     return ending.kind == failed.ending.kind && ending.step == failed.ending.step;
   };
   if (!fails_alike(lane.original) || !fails_alike(lane.patched)) return false;
-  lane.patched.watch = [](const types::WorldView&) {};
-  const auto hash_after = [&](Play play, Step last) {
-    std::erase_if(play.records, [&](const StepRecord& record) { return record.step > last; });
-    return run_unchecked(lane.patched, play).hash;
+  const Step failure = terms_.failure, end = once.records.back().step;
+  if (!leave_other_worlds(lane.patched, once, with_fewer(once, TICKREC_ACTION_JOIN, clients, 0),
+                          failure)
+           .value_or(false))
+    return false;
+  const std::optional<bool> is_noted = leave_other_worlds(lane.patched, failed.play, once, end);
+  return is_noted && (!*is_noted || only_notes_late_joins(lane, failed.play, clients));
+}
+
+// What it notes may build up. So those who come back must be shut out, in that their inputs do
+// nothing. And the patch must pass if they stay, while it notes as many visits by strangers.
+bool Plays::only_notes_late_joins(Contenders& lane, const Play& comebacks,
+                                  const std::set<uint32_t>& clients) const {
+  const Step end = comebacks.records.back().step;
+  const Play acting = with_inputs_only_after(comebacks, window_.records.back().step, clients);
+  const Play idle = with_fewer(comebacks, TICKREC_ACTION_INPUT, clients, 0);
+  if (leave_other_worlds(lane.original, acting, idle, end, &Ending::hashes) != false ||
+      leave_other_worlds(lane.patched, acting, idle, end, &Ending::hashes) != false)
+    return false;
+  const std::map<uint32_t, uint32_t> strangers = strangers_for(clients, comebacks);
+  const auto numbers = strangers | std::views::values;
+  const Play visits = with_visits_by(strangers, comebacks);
+  const Play none = with_fewer(visits, TICKREC_ACTION_JOIN, {numbers.begin(), numbers.end()}, 0);
+  return run(lane.patched, visits).kind == kFinished &&
+         leave_other_worlds(lane.patched, visits, none, end) == true;
+}
+
+// When they are played up to that step. Nothing unless both plays get there.
+std::optional<bool> Plays::leave_other_worlds(Contender build, Play one, Play other, Step step,
+                                              std::optional<StateHash> Ending::* by) const {
+  build.watch = [](const types::WorldView&) {};
+  const auto hash_of = [&](Play& play) {
+    std::erase_if(play.records, [&](const StepRecord& record) { return record.step > step; });
+    return run_unchecked(build, play).*by;
   };
-  const Step end = once.records.back().step;
-  const std::optional<StateHash> with_comebacks = hash_after(failed.play, end);
-  return with_comebacks && with_comebacks == hash_after(once, end) &&
-         hash_after(once, terms_.failure) !=
-             hash_after(with_fewer(once, TICKREC_ACTION_JOIN, clients, 0), terms_.failure);
+  const std::optional<StateHash> first = hash_of(one), second = hash_of(other);
+  return first && second ? std::optional(first != second) : std::nullopt;
 }
 
 // A server may leak something with each connection. Its players may have other numbers when they

@@ -53,6 +53,7 @@ Ending play_steps(Replay& replay, const Contender& build, const Play& play, Chec
                   const std::function<void()>& keep_going) {
   Ending ending{kFinished};
   BusyThreads busy;
+  uint64_t hashes = 0;
   try {
     for (;; replay.advance()) {
       ending.step = replay.step();
@@ -61,7 +62,10 @@ Ending play_steps(Replay& replay, const Contender& build, const Play& play, Chec
       if (const std::optional<Stop> hang = busy.overdue(replay.player().options().step_timeout))
         return {kStopped, hang->step, fmt::format("{} {}", hang->how, play.where)};
       if (ending.step == replay.steps().first) run_counters_out(replay, play);
-      if (build.watch && ending.step >= play.first_checked) build.watch(replay.world());
+      if (build.watch && ending.step >= play.first_checked) {
+        build.watch(replay.world());
+        hashes = add_print(hashes, replay.answer().hash());
+      }
       if (check == nullptr) {
         ending.last_tested = ending.step;
       } else if (ending.step >= play.first_checked) {
@@ -74,7 +78,9 @@ Ending play_steps(Replay& replay, const Contender& build, const Play& play, Chec
         ++ending.steps_passed;
       if (!replay.at_end() && !replay.exit()) continue;
       ending.exit = replay.exit();
-      if (build.watch) ending.hash = StateHash{replay.answer().hash()};
+      if (!build.watch) return ending;
+      ending.hash = StateHash{replay.answer().hash()};
+      ending.hashes = StateHash{hashes};
       return ending;
     }
   } catch (const Unrecorded& unrecorded) {

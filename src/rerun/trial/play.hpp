@@ -41,8 +41,9 @@ struct Ending {
   std::optional<Step> last_tested;  // The last step that it passed. Nothing if no check applied.
   uint64_t steps_passed = 0;  // After its first. If it has a check, those in which that applied.
   std::string import;         // If it is cut short for calling that.
-  std::optional<ServerExit> exit;  // If it has finished so.
-  std::optional<StateHash> hash;   // If it has finished, and was watched.
+  std::optional<ServerExit> exit;   // If it has finished so.
+  std::optional<StateHash> hash;    // If it has finished, and was watched.
+  std::optional<StateHash> hashes;  // The same, as a digest of every step's.
 
   bool is_failure() const { return kind >= Kind::kStopped; }
 };

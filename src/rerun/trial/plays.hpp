@@ -166,8 +166,13 @@ class Plays {
   PlayResult try_repeating_the_join(Contenders& lane, size_t number) const;
   PlayResult try_comebacks_of(const std::set<uint32_t>& clients, Contenders& lane,
                               size_t number) const;
-  bool fails_for_a_closed_lobby(Contenders lane, const PlayResult& failed,
+  bool fails_for_a_closed_lobby(Contenders& lane, const PlayResult& failed,
                                 const std::set<uint32_t>& clients) const;
+  bool only_notes_late_joins(Contenders& lane, const Play& comebacks,
+                             const std::set<uint32_t>& clients) const;
+  std::optional<bool> leave_other_worlds(
+      Contender build, Play one, Play other, Step step,
+      std::optional<StateHash> Ending::* by = &Ending::hash) const;
   bool bug_needs_moves_of(const std::set<uint32_t>& clients, Contender& original) const;
   PlayResult try_repeating_the_visits(Contenders& lane) const;
   PlayResult try_repeating_the_doubtful(Contenders& lane, size_t number) const;

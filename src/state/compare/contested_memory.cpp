@@ -7,7 +7,12 @@ namespace {
 
 using Form = Part::Form;
 
-uint64_t bytes_of(const Part& part) { return part.count * part.match->size(kOriginal); }
+// Two readings are checked byte by byte, and more than this are no cast.
+constexpr uint64_t kMostSharedBytes = 64 << 10;
+
+uint64_t bytes_of(const Part& part, Side side = kOriginal) {
+  return part.count * part.match->size(side);
+}
 
 // As a member, a base or an element, or in raw memory.
 bool may_hold(const Part& outer, const Part& inner) {
@@ -24,6 +29,34 @@ bool start_alike(const Part& one, const Part& other) {
   return one.at == other.at && !ours.empty() && !theirs.empty() &&
          ours.front().name == theirs.front().name &&
          is_same_type(*ours.front().type, *theirs.front().type);
+}
+
+// With an address of the patch's world for its `patched_offset`.
+std::optional<Match::Place> place_in(const Part& part, uint64_t address) {
+  const uint64_t offset = address - part.at[kOriginal], size = part.match->size(kOriginal);
+  std::optional<Match::Place> place = part.match->place_of(offset % size);
+  if (place)
+    place->patched_offset += part.at[kPatched] + offset / size * part.match->size(kPatched);
+  return place;
+}
+
+// Whether both take each byte that they share for the same one of the patch's world, and share no
+// others there. It then makes no odds which is right, however the patch reshapes the rest.
+bool pair_alike(const Part& one, const Part& other) {
+  const auto begin = for_both([&](Side side) { return std::max(one.at[side], other.at[side]); });
+  const auto end = for_both([&](Side side) {
+    return std::min(one.at[side] + bytes_of(one, side), other.at[side] + bytes_of(other, side));
+  });
+  const uint64_t shared = end[kOriginal] - begin[kOriginal];
+  if (shared > kMostSharedBytes || shared != end[kPatched] - begin[kPatched]) return false;
+  for (uint64_t address = begin[kOriginal]; address < end[kOriginal]; ++address) {
+    const auto ours = place_in(one, address), theirs = place_in(other, address);
+    const auto reads = [](const auto& place) { return place && !place->is_padding; };
+    if ((reads(ours) || reads(theirs)) &&
+        !(ours && theirs && ours->patched_offset == theirs->patched_offset))
+      return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -49,7 +82,8 @@ bool ContestedMemory::lies_behind_reshaped(Id id) {
     const Part& part = graph_.part(*next);
     if (!is_behind && part.form == Form::kValues && is_held_plainly(*next)) {
       is_behind = has_rival(*next, part.at[kOriginal], bytes_of(part), [&](Id rival) {
-        return !part.match->same_bytes || !graph_.part(rival).match->same_bytes;
+        const Part& other = graph_.part(rival);
+        return (!part.match->same_bytes || !other.match->same_bytes) && !pair_alike(part, other);
       });
     }
     reshaped_[*next] = is_behind;

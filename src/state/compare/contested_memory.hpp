@@ -19,8 +19,8 @@ class ContestedMemory {
 
   // Whether the other reading of the original's byte at `address` finds no difference.
   bool is_contradicted(Id id, uint64_t address) const;
-  // Whether it is reached through memory of two readings, one of which the patch reshapes. Then
-  // each pairs other things, and nothing shows which is right.
+  // Whether it is reached through memory of two readings, one of which the patch reshapes where
+  // they overlap. Then each pairs other things, and nothing shows which is right.
   bool lies_behind_reshaped(Id id);
 
  private:

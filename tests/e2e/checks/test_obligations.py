@@ -252,17 +252,32 @@ def test_nor_is_one_long_after_a_leave_or_a_join_but_its_fix_is(shop, move, step
                        *shop.check(NO_HARM)) == ["inconclusive", "proved"]
 
 
-def test_a_fix_is_not_doubted_for_a_join_that_a_closed_lobby_ignores(shop):
-    game = world("int harm = 0; bool is_in[3] = {};", """
-        for (const auto& action : actions) {
-          if (action.kind == TICKREC_ACTION_JOIN && n < 500) is_in[action.client] = true;
-          if (action.kind == TICKREC_ACTION_LEAVE) is_in[action.client] = false;
-          if (tickrec::data_of(action) == "rocket" && is_in[action.client]) harm = 2;
-        }
-        if (n > 500 && !is_in[1] && !is_in[2]) harm = 1;""")
-    moves = [(10, JOIN, 1, "x"), (20, JOIN, 2, "x"), (900, INPUT, 2, "rocket")]
-    assert verdicts_of(shop, game, [("harm = 2", "harm = 0")], 950, moves, *shop.check(NO_HARM),
-                       lead=950) == ["proved"]
+LOBBY = world("int harm = 0, refused = 0, seats = 0; bool is_in[9] = {}, is_known[9] = {};", """
+    for (const auto& action : actions) {
+      const auto client = action.client;
+      if (action.kind == TICKREC_ACTION_JOIN) {
+        if (n < 500) is_in[client] = is_known[client] = true, ++seats; else { /* late */ }
+      }
+      if (action.kind == TICKREC_ACTION_LEAVE) is_in[client] = false;
+      if (tickrec::data_of(action) == "rocket" && is_in[client] && seats > 1) harm = 2;
+    }
+    if (n > 500 && !is_in[1] && !is_in[2]) harm = 1; /* after */""")
+ROCKET = [(10, JOIN, 1, "x"), (20, JOIN, 2, "x"), (900, INPUT, 2, "rocket")]
+
+
+@pytest.mark.parametrize("late", ["", "++refused;"])
+def test_a_fix_is_not_doubted_for_a_join_that_a_closed_lobby_ignores_or_counts(shop, late):
+    assert verdicts_of(shop, edited(LOBBY, "/* late */", late), [("harm = 2", "harm = 0")], 950,
+                       ROCKET, *shop.check(NO_HARM), lead=950) == ["proved"]
+
+
+@pytest.mark.parametrize("late", [
+    "++seats;", "seats += is_known[client];",
+    "if (is_known[client]) is_in[client] = true, ++seats; else ++refused;"],
+    ids=["watchers", "known_watchers", "reconnections"])
+def test_but_what_late_joins_use_up_still_runs_out(shop, late):
+    assert verdicts_of(shop, edited(LOBBY, "/* late */", late), [("seats > 1", "seats > 5")], 950,
+                       ROCKET, *shop.check(NO_HARM), lead=950) == ["inconclusive"]
 
 
 @pytest.mark.parametrize("shows", ['tickrec::data_of(action) == "shot" && is_in[2]', "is_in[2]"])

@@ -1,9 +1,9 @@
 """Each asserts the right answer where docs/known-issues.md says that there is another."""
 import pytest
 
-from test_obligations import (CORPSES, EACH_SHOT, LARGER_POOL, NO_HARM, POOL, SHOTS, VISITS,
-                              verdicts_of)
-from workshop import INPUT, JOIN, LEAVE, Workshop, edited, world
+from test_obligations import (CORPSES, EACH_SHOT, LARGER_POOL, LOBBY, NO_HARM, POOL, ROCKET, SHOTS,
+                              VISITS, verdicts_of)
+from workshop import JOIN, LEAVE, Workshop, edited, world
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -65,14 +65,9 @@ def test_a_marked_failure_among_many_of_another_bug_is_not_proved_by_luck(shop):
                        "--from", 0) == ["inconclusive"]
 
 
-def test_a_fix_is_not_doubted_for_a_join_that_a_closed_lobby_only_counts(shop):
-    game = world("int harm = 0, refused = 0; bool is_in[3] = {};", """
-        for (const auto& action : actions) {
-          if (action.kind == TICKREC_ACTION_JOIN) n < 500 ? is_in[action.client] = true : ++refused;
-          if (action.kind == TICKREC_ACTION_LEAVE) is_in[action.client] = false;
-          if (tickrec::data_of(action) == "rocket" && is_in[action.client]) harm = 2;
-        }
-        if (n > 500 && !is_in[1] && !is_in[2]) harm = 1;""")
-    moves = [(10, JOIN, 1, "x"), (20, JOIN, 2, "x"), (900, INPUT, 2, "rocket")]
-    assert verdicts_of(shop, game, [("harm = 2", "harm = 0")], 950, moves, *shop.check(NO_HARM),
+def test_a_fix_is_not_doubted_for_a_closed_lobby_whose_check_needs_its_players_to_act(shop):
+    game = edited(LOBBY, "/* late */", "++refused;", "/* after */", """
+        for (const auto& action : actions) has_acted |= action.kind == TICKREC_ACTION_INPUT;
+        if (n > 940 && !has_acted) harm = 1;""", "int harm", "bool has_acted = false; int harm")
+    assert verdicts_of(shop, game, [("harm = 2", "harm = 0")], 950, ROCKET, *shop.check(NO_HARM),
                        lead=950) == ["proved"]

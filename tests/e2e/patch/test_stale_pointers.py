@@ -78,9 +78,27 @@ def test_nor_does_an_untyped_one_whose_memory_only_the_patch_has_used_again(shop
         assert report["verdict"] == "inconclusive" and "freed memory" in report["reason"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_a_struct_that_is_cast_is_not_taken_for_one(shop):
-    game = world("Unit* unit = new Unit{}; Place* place = (Place*)unit;", "/* more */",
-                 "struct Place { float a, b; }; struct Unit { float x, y; /* field */ int hp; };")
-    report = shop.try_patch(game, "/* field */", "long mp;", "/* more */", "unit->hp += n == 70;")
-    assert report["verdict"] == "differs"
+CASTS = {"its_start": ("float a, b;", "float x, y; /* field */ int hp;", "unit"),
+         "other_types": ("long both;", "int x, y; /* field */ int hp;", "unit"),
+         "padded": ("char tag; double a;", "char kind; double x; /* field */ int hp;", "unit"),
+         "its_middle": ("float a, b;", "int hp; /* field */ float x, y;", "&unit->x"),
+         "the_changed_value": ("int a, b;", "int x, hp; /* field */", "unit")}
+
+
+@pytest.mark.parametrize("cast", CASTS)
+def test_a_struct_that_is_cast_is_not_taken_for_one(shop, cast):
+    place, unit, address = CASTS[cast]
+    game = world(f"Unit* unit = new Unit{{}}; Place* place = (Place*){address};", "/* more */",
+                 f"struct Place {{ {place} }}; struct Unit {{ {unit} }};")
+    reshaped = edited(game, "/* field */", "long mp = 5;")
+    original, harmless, harmful = shop.build_all(
+        game, reshaped, edited(reshaped, "/* more */", "unit->hp += n == 70;"))
+    rerun = "rerun", shop.play(original, 100), "--build"
+    assert shop.json(*rerun, harmless, code=None)["verdict"] == "equivalent"
+    assert shop.json(*rerun, harmful, code=None)["first_difference"]["step"] == 70
+
+
+def test_but_one_that_reads_a_new_field_of_the_object_there_makes_no_difference(shop):
+    game = edited(game_of("double", "numbers"), "long id = 5;", "int id = 5;", "long hp = 100;",
+                  "int hp = 100; /* field */")
+    assert shop.try_patch(game, "/* field */", "long mp = 7;")["verdict"] != "differs"

@@ -334,6 +334,17 @@ def test_a_key_that_has_moved_is_told_from_a_decoder_that_has_changed(desk):
     assert "in step 39" in desk.json(*prove, sprinting, code=INCONCLUSIVE)["explanation"]
 
 
+def test_nor_is_a_changed_decoder_proved_if_the_patch_has_a_world_of_its_own(desk):
+    check = desk.folder / "own.lua"
+    check.write_text("function check(w) expect(w.position < 10) end")
+    sprinting = edited(KEYED, "position = move;", "position = move == 200 ? 0 : move;",
+                       "int position,", "long position; int", "byte ^ key",
+                       "(byte ^ key) == 7 ? 14 : byte ^ key")
+    proof = desk.json("prove", desk.record(build(desk, KEYED)).file, "--check", check,
+                      "--build", build(desk, sprinting), code=None)
+    assert (proof["method"], proof["verdict"]) == ("from_step_0", "inconclusive")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_and_from_one_that_the_patchs_state_has_changed(desk):
     game = edited(KEYED, "int position,", "int strikes, position,",
