@@ -96,7 +96,7 @@ class PairedJob {
     Trial trial = intervals_.trial;
     trial.steps = steps_of(place);
     trial.progress = nullptr;
-    trial.stop_at_difference = true;
+    trial.stop_at_difference = trial.stop_at_doubt = true;
     Snapshot recorded = recorded_at(recording, trial.steps, trial);
     recorded.program = intervals_.recorded;
     PatchedStart start{Method::kGraft, recorded, recorded};

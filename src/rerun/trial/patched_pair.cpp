@@ -71,6 +71,7 @@ class PatchedPair {
     start_patched(patch_player);
     if (!has_original_started_ && !start_.patched.world && !repeats_live_step())
       start_original(first);
+    if (patched_.replay && is_alone_ && !trial_.check) patched_.replay->stop_watching();
     if (patched_.replay) play(first);
     if (trial_.hash_from_scratch && original_.replay && original_.replay->at_end())
       report_.full_hash = original_.replay->hash_from_scratch();
@@ -89,7 +90,7 @@ class PatchedPair {
   }
 
   Report run_alone(const PlayerOptions& patch_player) {
-    has_original_started_ = true;  // As if it had ended already.
+    is_alone_ = has_original_started_ = true;  // As if that had ended already.
     return run(patch_player);
   }
 
@@ -256,6 +257,8 @@ class PatchedPair {
 
   bool has_played_enough(Step step) const {
     if (report_.first_difference && trial_.stop_at_difference) return true;
+    if (!report_.first_difference && report_.possible_difference && trial_.stop_at_doubt)
+      return true;
     return report_.first_difference && !trial_.finish_original &&
            step - report_.first_difference->step >=
                kSecondsAfterDifference * recording_.session().steps_per_second();
@@ -420,6 +423,7 @@ class PatchedPair {
   Runner original_;
   Runner patched_;
   bool has_original_started_ = false;
+  bool is_alone_ = false;
   bool is_exit_compared_ = false;  // The original was played as far as the patch's exit.
   bool is_asked_to_end_ = false;
   std::optional<SideBySide> values_;  // From the first step whose bytes differ.

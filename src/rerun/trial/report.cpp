@@ -265,6 +265,10 @@ bool Report::is_void() const {
          doubt->kind != Doubt::Kind::kChangedFiles;
 }
 
+bool has_no_difference(const Report& report) {
+  return report.verdict() == Verdict::kIdentical || report.verdict() == Verdict::kEquivalent;
+}
+
 Verdict Report::verdict() const {
   if (original.stop && original.stop->kind == Stop::Kind::kDiverged) return Verdict::kDiverged;
   if (doubt) return Verdict::kInconclusive;

@@ -105,6 +105,9 @@ struct Report {
   const Side& subject() const { return patched ? *patched : original; }
 };
 
+// Whether its verdict is a pass.
+bool has_no_difference(const Report& report);
+
 std::string_view name_of(CheckResult::Outcome outcome);
 
 // docs/api.md lists the keys.

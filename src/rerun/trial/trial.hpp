@@ -38,6 +38,7 @@ struct Trial {
   bool stop_at_failed_check = false;
   bool finish_original = true;       // If not, it ends at the first difference.
   bool stop_at_difference = false;   // The patch too, though it might yet crash.
+  bool stop_at_doubt = false;        // Both end at a step that may differ.
   bool may_play_from_step_0 = true;  // If the patch cannot use the recorded world.
   bool confirms = false;             // What rests on a take-over alone: see confirmation.hpp.
   bool shown = false;              // Someone will look at the patched world, and wants no verdict.
