@@ -8,12 +8,13 @@ Trying its neighbours gave the same for a heap address read as numbers, for a pa
 
 **Cause.** A plain pointer's type is trusted. Nothing in a world says that a block was freed and given out again.
 
-**Fix.** Two signs of a wrong type now count.
+**Fix.** Three signs of a wrong type now count.
 
 | Sign | Result |
 |---|---|
 | Unequal numbers or texts lie in a word that is an address in both worlds | They are compared as addresses, and a difference there is a doubt. The Godot case is `equivalent` |
-| Two parts read the same bytes by unrelated types, and one is held by a plain pointer | Its difference is a doubt if the other finds none. If the patch reshapes either type, so is any difference behind it |
+| Two parts read the same bytes by unrelated types, and one is held by a plain pointer | Its difference is a doubt if the other finds none. If the patch reshapes either type where they overlap, so is any difference behind it |
+| It reads the buffer of a string or a vector of numbers, which is equal in both worlds, and the patch reshapes its type or it is in another place in each world | Its difference is a doubt. A model tester found this later, and 0.3.0 has it too |
 
 Structs that start with the same field count as related, since C casts those to one another. An object with virtual functions says itself what it is.
 

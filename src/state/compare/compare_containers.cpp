@@ -48,6 +48,7 @@ class ContainerComparer {
         type.kind == Kind::kString || (type.kind == Kind::kVector && type.element->is_byte());
     if (owns_bytes && walk_.standing() == Standing::kConstant)
       walk_.constant_bytes.insert(addresses({0, 0}));
+    if (walk_.explains()) note_equal_buffer();
     if (type.is_string() || type.kind == Kind::kBits) return compare_contents();
     if (type.kind == Kind::kOptional) return compare_value(walk_, *match_.element, at_);
     if (type.is_table() && !is_order_state()) return compare_by_key();
@@ -118,6 +119,19 @@ class ContainerComparer {
 
   Both<uint64_t> addresses(Both<uint64_t> indexes) const {
     return for_both([&](Side side) { return elements_[side].address(indexes[side]); });
+  }
+
+  void note_equal_buffer() {
+    const Type& type = match_.original();
+    const bool has_numbers = type.kind == Kind::kVector && match_.element->same_bytes &&
+                             type.element->kind <= Kind::kFloat;
+    if (type.kind != Kind::kString && !has_numbers) return;
+    const Both<uint64_t> first = addresses({0, 0});
+    const uint64_t size = common_ * elements_[kOriginal].stride;
+    const auto is_outside = [&](Side side) { return first[side] - at_[side] >= match_.size(side); };
+    const auto bytes = [&](Side side) { return walk_.worlds[side].bytes(first[side], size); };
+    if (std::ranges::all_of(kSides, is_outside) && bytes(kOriginal) == bytes(kPatched))
+      walk_.equal_buffers.push_back({first, size});
   }
 
   void compare_contents() {

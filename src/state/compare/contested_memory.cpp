@@ -61,9 +61,13 @@ bool pair_alike(const Part& one, const Part& other) {
 
 }  // namespace
 
-ContestedMemory::ContestedMemory(const PartGraph& graph, const std::unordered_set<Id>& unequal)
+ContestedMemory::ContestedMemory(const PartGraph& graph, const std::unordered_set<Id>& unequal,
+                                 std::span<const EqualBuffer> buffers)
     : graph_(graph) {
   for (const Id id : unequal) unequal_values_.insert(values_around(id));
+  for (const EqualBuffer& buffer : buffers) {
+    for (const Side side : kSides) buffers_[side].emplace(buffer.at[side] + buffer.size, buffer);
+  }
 }
 
 bool ContestedMemory::is_contradicted(Id id, uint64_t address) const {
@@ -81,14 +85,30 @@ bool ContestedMemory::lies_behind_reshaped(Id id) {
   for (auto next = route.rbegin(); next != route.rend(); ++next) {
     const Part& part = graph_.part(*next);
     if (!is_behind && part.form == Form::kValues && is_held_plainly(*next)) {
-      is_behind = has_rival(*next, part.at[kOriginal], bytes_of(part), [&](Id rival) {
-        const Part& other = graph_.part(rival);
-        return (!part.match->same_bytes || !other.match->same_bytes) && !pair_alike(part, other);
-      });
+      is_behind = misreads_a_buffer(part) ||
+                  has_rival(*next, part.at[kOriginal], bytes_of(part), [&](Id rival) {
+                    const Part& other = graph_.part(rival);
+                    return (!part.match->same_bytes || !other.match->same_bytes) &&
+                           !pair_alike(part, other);
+                  });
     }
     reshaped_[*next] = is_behind;
   }
   return is_behind;
+}
+
+// No byte of it differs, so what this part finds there comes only of how it reads them.
+bool ContestedMemory::misreads_a_buffer(const Part& part) const {
+  const auto overlaps = [&](const EqualBuffer& buffer, Side side) {
+    return buffer.at[side] < part.at[side] + bytes_of(part, side) &&
+           part.at[side] < buffer.at[side] + buffer.size;
+  };
+  return std::ranges::any_of(kSides, [&](Side side) {
+    const auto next = buffers_[side].upper_bound(part.at[side]);
+    return next != buffers_[side].end() && overlaps(next->second, side) &&
+           !(part.match->same_bytes && overlaps(next->second, kOriginal) &&
+             overlaps(next->second, kPatched));
+  });
 }
 
 PartGraph::Id ContestedMemory::values_around(Id id) const {

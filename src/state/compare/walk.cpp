@@ -2,7 +2,6 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
-#include "state/compare/contested_memory.hpp"
 #include "state/types/fingerprint.hpp"
 #include "state/types/value.hpp"
 
@@ -60,6 +59,7 @@ void Walk::begin(bool explains) {
   reported_.clear();
   unequal_parts_.clear();
   fibre_memory.clear();
+  equal_buffers.clear();
   difference_count_ = 0;
   for (std::optional<AddressNamer>& namer : namers_) namer.reset();
 }
@@ -218,6 +218,7 @@ bool Walk::may_be_a_fibres(const Found& found) const {
 }
 
 std::vector<Finding> Walk::take_findings() {
+  if (found_.empty()) return {};
   // The pointers of such an array give what they lead to a wrong type as well.
   std::unordered_map<PartGraph::Id, bool> mistyped;
   const auto is_reached_by_a_wrong_type = [&](PartGraph::Id id) {
@@ -228,7 +229,7 @@ std::vector<Finding> Walk::take_findings() {
     }
     return false;
   };
-  ContestedMemory contested(graph, unequal_parts_);
+  ContestedMemory contested(graph, unequal_parts_, equal_buffers);
   const auto may_be_misread = [&](const Found& found) {
     return contested.is_contradicted(found.id, found.address % (uint64_t{1} << kAddressBits)) ||
            contested.lies_behind_reshaped(found.id) || contested.lies_behind_reshaped(found.rival);

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "state/compare/build_pair.hpp"
+#include "state/compare/contested_memory.hpp"
 #include "state/compare/findings.hpp"
 #include "state/compare/late_constants.hpp"
 #include "state/compare/moved_state.hpp"
@@ -57,7 +58,8 @@ class Walk {
   // The starts and sizes, in the original, of fibres' saved registers and stacks. The compiler
   // decides what lies there.
   std::map<uint64_t, uint64_t> fibre_memory;
-  bool may_have_other_fibres = false;  // Then any untyped bytes may be such memory.
+  std::vector<EqualBuffer> equal_buffers;  // Only a full walk notes them.
+  bool may_have_other_fibres = false;      // Then any untyped bytes may be such memory.
   // If set: whether the original's block with that payload has only Lua's own bookkeeping.
   std::function<bool(uint64_t)> is_luas_own;
   // For a server. The numbers of its threads, by the blocks that have their records and stacks.

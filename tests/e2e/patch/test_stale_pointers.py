@@ -102,3 +102,18 @@ def test_but_one_that_reads_a_new_field_of_the_object_there_makes_no_difference(
     game = edited(game_of("double", "numbers"), "long id = 5;", "int id = 5;", "long hp = 100;",
                   "int hp = 100; /* field */")
     assert shop.try_patch(game, "/* field */", "long mp = 7;")["verdict"] != "differs"
+
+
+@pytest.mark.parametrize("container", ["string", "vector<char>", "vector<int>"])
+def test_nor_does_one_that_reads_a_containers_buffer(shop, container):
+    game = world(f"Node* stale{{}}; std::{container} name;", """if (n == 60) {
+        Node* volatile gone = new Node{}; stale = gone; delete gone;
+        name = decltype(name)(23 / sizeof name[0], 0);
+        std::iota(name.begin(), name.end(), 'a'); } /* more */""",
+                 "struct Node { /* field */ int a, b, c, d; };", ["numeric", "string", "vector"])
+    reshaped = edited(game, "/* field */", "int added;")
+    original, harmless, harmful = shop.build_all(
+        game, reshaped, edited(reshaped, "/* more */", "if (n == 70) ++name[3];"))
+    rerun = "rerun", shop.play(original, 100), "--build"
+    assert "freed and used again" in shop.json(*rerun, harmless, code=None)["reason"]
+    assert shop.json(*rerun, harmful, code=None)["first_difference"]["step"] == 70
