@@ -31,6 +31,8 @@ class LogCursor {
   const Bytes& set_up_readings();
   // For this cursor and its later copies. The step's own answers win.
   void add_readings(Step step, BytesView readings);
+  // From now on it fetches from this view of the same recording.
+  void read_from(Recording& view) { recording_ = &view; }
   void forget_before(Step step);
   // Forgets all but the last of them.
   std::deque<StepRecord> take(StepRange steps);

@@ -22,6 +22,8 @@ struct PatchedStart {
   std::map<uint64_t, uint64_t> side_memory;
   // If set, it is asked after a play. An obstacle that shows only then voids the report.
   std::function<std::vector<Obstacle>(const Report&)> obstacles_behind;
+  // The report of the trial's steps, if the method has had to play them itself.
+  std::optional<Report> played;
   // Null unless the patch's steps before and after the start can be played interval by interval.
   std::shared_ptr<Induction> induction;
   // The induction has shown that the patch makes the recorded worlds so far. A play that must show
@@ -34,7 +36,7 @@ struct PatchedStart {
   bool lacks_earlier_inputs = false;
   bool is_about_to_depart = false;  // So the original need not wait to see whether the log will do.
   bool changes_only_scripts = false;
-  // If the patch plays its way here. They may be known only once `obstacles_behind` has been asked.
+  // If the patch has played its way here.
   std::shared_ptr<RecordedFiles> earlier_files;
 
   // Whether the original must play too, since the log does not say in which step it decodes what.
@@ -48,6 +50,8 @@ struct Occasion {
   // Plays the recorded build to the trial's first step. Both must outlive this. Throws as a Replay
   // does, and kInvalid if the patch is of another game.
   Occasion(Recording& recording, const Trial& trial);
+  // The same one, for a thread that has this view of its recording.
+  Occasion(const Occasion& other, Recording& view);
 
   // Whether e554561 built the patch and not the original. It then reads the processor itself, and
   // keeps the state of its streams outside its world.
@@ -78,6 +82,8 @@ std::span<const PatchMethod> patch_methods();
 // For an occasion on which none of them gave a start.
 Doubt cannot_start(const Occasion& occasion);
 
+// With a log that it reads from this view of its recording.
+Snapshot reading_from(Recording& view, Snapshot snapshot);
 // With a copy of the world, which may be written while nothing plays from it.
 Snapshot with_own_world(Snapshot snapshot);
 // The recorded build, played to `steps.first`. Its log reaches `steps.last`.

@@ -23,6 +23,8 @@ PatchRun run_patch(Recording& recording, const Trial& trial, StageTimes& stage_t
 
 // The same from a given start, which is known to be safe.
 PatchRun run_from(const Occasion& occasion, PatchedStart start);
+// Only that play, whose report does not yet say how the patch came by its world.
+Report play_window(const Occasion& occasion, const PatchedStart& start);
 
 // Only finds the start, for a patched world that is to be looked at. The report has a doubt if
 // there is none, and no verdict otherwise. Throws as a Replay does.

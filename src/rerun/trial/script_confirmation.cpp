@@ -1,11 +1,9 @@
 #include "rerun/trial/script_confirmation.hpp"
 
-#include <future>
-
-#include "rerun/source/shared_recording.hpp"
 #include "rerun/trial/graft_method.hpp"
 #include "rerun/trial/own_world_methods.hpp"
 #include "rerun/trial/patched_pair.hpp"
+#include "rerun/trial/play_beside.hpp"
 #include "rerun/trial/side_by_side.hpp"
 
 namespace tickrec::rerun {
@@ -51,10 +49,8 @@ bool may_come_of_addresses(const Report& own, const Report& window) {
 }
 
 // Whether the patch's own room gets through all the steps, and fails only where the window did.
-bool ends_as(const Report& window, Recording& recording, Trial whole, const std::stop_token& stop) {
-  whole.progress = [&stop](Step, StepRange) {
-    if (stop.stop_requested()) fail(Cause::kInternal, "the play is no longer needed");
-  };
+bool ends_as(const Report& window, Trial whole, Recording& recording, const Progress& progress) {
+  whole.progress = progress;
   Occasion occasion(recording, whole);
   const Report alone = play_patch_alone(recording, whole, start_from_step_0(occasion).value(),
                                         occasion.patch_player);
@@ -66,18 +62,9 @@ bool ends_as(const Report& window, Recording& recording, Trial whole, const std:
 // to addresses too. So the own room plays alone, beside the swap. Nothing unless both pass.
 std::optional<SwappedPlay> play_both_after_a_doubt(Recording& recording, const Trial& whole,
                                                    const Report& window) {
-  SharedRecording shared(recording);
-  const std::unique_ptr<Recording> for_own_room = shared.view(), for_swap = shared.view();
-  std::packaged_task<bool(std::stop_token)> own_room(
-      [&](const std::stop_token& stop) { return ends_as(window, *for_own_room, whole, stop); });
-  std::future<bool> ends_alike = own_room.get_future();
-  const std::jthread thread(std::move(own_room));
-  std::optional<SwappedPlay> swapped = play_swap(*for_swap, whole);
-  if (!passes_as(window, swapped)) return std::nullopt;
-  constexpr std::chrono::milliseconds kPauseBetweenReports{100};
-  while (whole.progress && ends_alike.wait_for(kPauseBetweenReports) != std::future_status::ready)
-    whole.progress(whole.steps.last, whole.steps);
-  return ends_alike.get() ? swapped : std::nullopt;
+  PlayBeside own_room(recording, std::bind_front(ends_as, std::cref(window), whole));
+  std::optional<SwappedPlay> swapped = play_swap(own_room.recording(), whole);
+  return passes_as(window, swapped) && own_room.await(whole.progress) ? swapped : std::nullopt;
 }
 
 Doubt doubt_about_order(Step parting, const Report& window) {
