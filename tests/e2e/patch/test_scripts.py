@@ -1,8 +1,10 @@
 """A patch to a script changes its functions, and nothing else that the world holds."""
+import re
+
 import pytest
 
 from harness import BUILD, DIFFERS, INCONCLUSIVE
-from workshop import LUA_HOST, Workshop, edited
+from workshop import LUA_HOST, Workshop, edited, serve
 
 RULES = """
 state = state or { x = 0, hp = 100 }
@@ -620,6 +622,22 @@ def test_an_order_that_goes_by_addresses_does_not_make_any_edit_differ(shop):
     assert any("addresses" in line for line in report["not_compared"])
     report = try_edit(shop, script, harmless[0], "if n == 5 then state.hp = 1 end", steps=900)
     assert report["verdict"] == "differs"
+
+
+def test_but_its_own_room_may_not_crash_long_after_that_order_has_left_a_doubt(shop):
+    """The original's order is learnt from its crash. A number of another value moves nothing."""
+    script = RULES % ("local set = {} for i = 1, 9 do set[{ id = i }] = true end", """
+        state.x = 0 for key in pairs(set) do state.x = state.x * 10 + key.id end
+        if n == 300 and state.x ~= 111111111 then error(("order %d"):format(state.x)) end
+        --[[more]]""")
+    game, = shop.build_scripts(script)
+    order = re.search(r"order (\d+)", serve(game, shop.new_folder(), 300, (), 300, shop.env,
+                                            None).stderr)[1]
+    script = edited(script, "111111111", order)
+    harmless = "--[[more]]", "if n < 0 then error('a new text') end"
+    report = try_edit(shop, script, *harmless, steps=900)
+    assert (report["verdict"], report["patched"]["stop"]["step"]) == ("crashed", 300)
+    assert try_edit(shop, edited(script, "n == 300", "n == 999"), *harmless, steps=900)["confirmed"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
