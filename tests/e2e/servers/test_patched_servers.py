@@ -75,6 +75,19 @@ def test_nor_if_that_shows_only_long_before_the_window(desk):
     assert desk.json(*rerun, harmless)["confirmed"]
 
 
+def test_nor_if_the_patch_has_a_new_field_too(desk):
+    """The move is put from outside the world, so that no hash shows it."""
+    server = "#include <tickrec/game.h>\nTICKREC_OUTSIDE int put;\n" + edited(
+        SERVER, "frames < 90", "frames < 2500", "33000", "100", "int move = decode(", "int move;"
+        "put = decode(", "(1, &move, sizeof move);", "(1, &put, sizeof put), put = 0;",
+        "__attribute__((noipa)) int decode", "static inline int decode")
+    rerun = "rerun", desk.record(build(desk, server)).file, "--cache", desk.new_folder(), "--build"
+    wider = edited(server, "int position,", "long position; int")
+    changed = build(desk, edited(wider, "return byte", "return (signed char)byte"))
+    assert desk.json(*rerun, build(desk, wider))["method"] == "from_step_0"
+    assert desk.json(*rerun, changed, code=INCONCLUSIVE)["doubt"] == "decoder"
+
+
 def test_nor_is_one_that_takes_its_inputs_a_frame_sooner(desk):
     put = "  if (frames % 5 == 0) tickrec_put_input(1, &frames, sizeof frames);\n"
     late = edited(SERVER, "  tickrec_put_input(1, &move, sizeof move);\n", "/* first */",
