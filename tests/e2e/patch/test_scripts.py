@@ -625,19 +625,27 @@ def test_an_order_that_goes_by_addresses_does_not_make_any_edit_differ(shop):
 
 
 def test_but_its_own_room_may_not_crash_long_after_that_order_has_left_a_doubt(shop):
-    """The original's order is learnt from its crash. A number of another value moves nothing."""
-    script = RULES % ("local set = {} for i = 1, 9 do set[{ id = i }] = true end", """
-        state.x = 0 for key in pairs(set) do state.x = state.x * 10 + key.id end
-        if n == 300 and state.x ~= 111111111 then error(("order %d"):format(state.x)) end
-        --[[more]]""")
-    game, = shop.build_scripts(script)
-    order = re.search(r"order (\d+)", serve(game, shop.new_folder(), 300, (), 300, shop.env,
-                                            None).stderr)[1]
-    script = edited(script, "111111111", order)
-    harmless = "--[[more]]", "if n < 0 then error('a new text') end"
-    report = try_edit(shop, script, *harmless, steps=900)
+    """Only a text's unused end keeps the order. The original's is learnt from its crash."""
+    host = edited(LUA_HOST, "check(lua_pcall(lua, 1, 0, 0));", """check(lua_pcall(lua, 1, 1, 0));
+        if (n == 5) snprintf(text, 32, "ok %lld", lua_tointeger(lua, -1)), text[2] = 0;
+        lua_settop(lua, 0);""", "lua_State* lua =", "char* text = new char[32](); lua_State* lua =")
+    script = """local set = {} for i = 1, 9 do set[{ id = i }] = true end
+        function on_step(n)
+          local order = 0 for key in pairs(set) do order = order * 10 + key.id end
+          if n == 300 and order ~= 111111111 then error(("order %d"):format(order)) end
+          --[[more]] return order
+        end"""
+    crash = serve(shop.build(host, script), shop.new_folder(), 300, (), 300, shop.env, None)
+    script = edited(script, "111111111", re.search(r"order (\d+)", crash.stderr)[1])
+
+    def try_harmless_edit(script):
+        patch = shop.build(host, edited(script, "--[[more]]", "if n < 0 then error('new') end"))
+        file = shop.play(shop.build(host, script), 900)
+        return shop.json("rerun", file, "--build", patch, code=None)
+    report = try_harmless_edit(script)
     assert (report["verdict"], report["patched"]["stop"]["step"]) == ("crashed", 300)
-    assert try_edit(shop, edited(script, "n == 300", "n == 999"), *harmless, steps=900)["confirmed"]
+    report = try_harmless_edit(edited(script, "n == 300", "n == 999"))
+    assert report["confirmed"] and "in step 5" in str(report["not_compared"])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")

@@ -83,8 +83,8 @@ def test_nor_if_the_patch_has_a_new_field_too(desk):
         "__attribute__((noipa)) int decode", "static inline int decode")
     rerun = "rerun", desk.record(build(desk, server)).file, "--cache", desk.new_folder(), "--build"
     wider = edited(server, "int position,", "long position; int")
-    changed = build(desk, edited(wider, "return byte", "return (signed char)byte"))
     assert desk.json(*rerun, build(desk, wider))["method"] == "from_step_0"
+    changed = build(desk, edited(wider, "return byte", "return (signed char)byte"))
     assert desk.json(*rerun, changed, code=INCONCLUSIVE)["doubt"] == "decoder"
 
 

@@ -80,12 +80,13 @@ def test_nor_decode_otherwise(desk, session):
     assert rerun(desk, session, patch)["doubt"] == "decoder"
 
 
-def test_nor_take_an_input_sooner_that_an_earlier_interval_has_put(desk):
+@pytest.mark.parametrize("litter", [LITTER, ()], ids=["in_pairs", "by_hashes"])
+def test_nor_take_an_input_sooner_that_an_earlier_interval_has_put(desk, litter):
     """It is put in step 20 and taken in step 250, and no checkpoint has it."""
     take = "for (uint32_t player; tickrec_take_input"
     game = ("  tickrec_put_input(", "  if (n == 20) tickrec_put_input(",
             take, "for (uint32_t player; (n == 1 || n >= 250) && tickrec_take_input")
     session = desk.record(build(desk, *game)).file
-    patch = build(desk, *game, *LITTER, "n >= 250", "n >= 250 || n == 200")
+    patch = build(desk, *game, *litter, "n >= 250", "n >= 250 || n == 200")
     split, alone = (rerun(desk, session, patch, jobs) for jobs in (8, 1))
     assert split["verdict"] == alone["verdict"] not in ("identical", "equivalent")
