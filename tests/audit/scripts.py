@@ -5,6 +5,7 @@ from pathlib import Path
 
 from machine import Machine, stale_s
 from record import Event
+from triage import ROOM
 from web import Web
 
 GAP_S = 2
@@ -68,6 +69,8 @@ class Scripts:
 
     def try_a_limit(self, mark: Event) -> None:
         name = self.dice.choice(list(LIMITS))
+        if name == "status" and mark["room"] == ROOM:
+            return  # Every change to a contested mark's status must be in the record of triage.py.
         limit, command = LIMITS[name]
         for size in (limit, limit + 1):
             words, todays = command(mark, size), self.machine.is_upgraded()
