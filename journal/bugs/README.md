@@ -274,6 +274,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
+- [A dead word of Lua's hides a change to a block that no plain pointer leads to](dead-word-hides-a-block.md): **open**
 - [A patch with a new field passed though it differed for a moment before the window](brief-difference-passes.md)
 - [After an outage, a list took a mark's age from its room's calendar](outage-leaves-rooms-date.md)
 - ["Share full" was said at 72%](share-full-beside-new-disks.md)

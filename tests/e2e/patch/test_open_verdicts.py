@@ -2,7 +2,7 @@
 import pytest
 
 from test_raw_storage import verdict_without_a_field
-from workshop import Workshop, edited, world
+from workshop import LUA_HOST, Workshop, edited, world
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -73,3 +73,15 @@ def test_blame_names_the_line_of_an_optimised_store(shop):
     file = shop.play(shop.build(game, options=["-O2"]), 100)
     line = game[:game.index("// here")].count("\n") + 1
     assert f"game.cpp:{line}," in shop.tickrec("blame", file, "held").stdout
+
+
+def test_a_dead_word_of_luas_does_not_hide_a_block_that_only_a_scrambled_pointer_leads_to(shop):
+    host = edited(LUA_HOST, "lua_State* lua =",
+                  "uintptr_t hidden = ~(uintptr_t) new long[9](); lua_State* lua =",
+                  "check(lua_pcall(lua, 1, 0, 0));", """check(lua_pcall(lua, 1, 0, 0));
+        lua_settop(lua, 9), lua_pushlightuserdata(lua, (void*)~hidden), lua_settop(lua, 0);
+        if (n == 5) *(long*)~hidden = 3;""")
+    game, patch = (shop.build(edited(host, "= 3;", f"= {value};"), "function on_step() end")
+                   for value in (3, 7))
+    report = shop.json("rerun", shop.play(game, 20), "--build", patch, code=None)
+    assert report["verdict"] != "equivalent"
