@@ -1,5 +1,5 @@
 tickrec_library(capture LINKS tickrec_base TEST_LINKS seccomp
-  EXCLUDE long_hash_kernel.cpp page_hash_kernel.cpp quarter_hash_kernel.cpp)
+  EXCLUDE page_hash_kernel.cpp quarter_hash_kernel.cpp)
 
 function(add_hash_kernel name source path)
   add_library(tickrec_${name} OBJECT ${source})
@@ -14,9 +14,6 @@ foreach(path IN ITEMS sse2 avx2 avx512f)
   add_hash_kernel(hash_page_${path} page_hash_kernel.cpp ${path})
   add_hash_kernel(hash_quarters_${path} quarter_hash_kernel.cpp ${path})
   add_hash_kernel(hash_page_of_run_${path} page_hash_kernel.cpp ${path} XXH_PREFETCH_DIST=8192)
-endforeach()
-foreach(path IN ITEMS sse2 avx2)
-  add_hash_kernel(long_hash_${path} long_hash_kernel.cpp ${path})
 endforeach()
 
 if(TICKREC_DEVELOPER AND TICKREC_SANITIZE)

@@ -12,7 +12,6 @@
 #include "base/limits.hpp"
 #include "base/log.hpp"
 #include "base/text.hpp"
-#include "sdk/capture/long_hash.hpp"
 
 namespace tickrec::uplink {
 namespace {
@@ -94,11 +93,17 @@ size_t DiskPacker::add_sourceless(BytesView part) {
 }
 
 size_t DiskPacker::add(BytesView part, bool stays_in_memory) {
-  const auto [low, high] = capture::long_hash(part);
-  const auto [known, is_new] = numbers_.emplace(in_hex({low, high}), numbers_.size());
+  const XXH128_hash_t hash = XXH3_128bits(part.data(), part.size());
+  const auto [known, is_new] = numbers_.emplace(in_hex(hash), numbers_.size());
   const auto& [name, number] = *known;
   if (!is_new) return number;
-  Job job{number, name, low >> 2, Bytes(part), stays_in_memory};
+  if (std::optional<Part> found =
+          stays_in_memory ? std::nullopt : take_from_machine(name, part.size())) {
+    const std::scoped_lock lock(mutex_);
+    packed_.emplace_back(Packed{std::move(*found)});
+    return number;
+  }
+  Job job{number, name, hash.low64 >> 2, Bytes(part), stays_in_memory};
   if (workers_.size() < most_workers_)
     workers_.emplace_back(std::bind_front(&DiskPacker::work, this));
   std::unique_lock lock(mutex_);
@@ -167,8 +172,6 @@ DiskPacker::Packed DiskPacker::pack(const Job& job) {
     Bytes content = format::compress(job.raw);
     return {{format::object_id(content)}, std::move(content)};
   }
-  if (std::optional<Part> found = take_from_machine(job.name, job.raw.size()))
-    return {std::move(*found)};
   const Fd claimed = claim(job);
   if (std::optional<Part> found = take_from_machine(job.name, job.raw.size()))
     return {std::move(*found)};
