@@ -1,6 +1,7 @@
 # Bugs
 
 One file for each: who found it, how it showed, its cause, the fix, what that cost, and its test.
+[One table](faults-of-0.3.0.md) has every fault that was found in 0.3.0, with its test.
 
 ## Lost data
 
@@ -727,7 +728,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Hangs and crashes
 
-- [A flood of presses under faults was refused as `share_full`](flood-with-faults-refuses-more.md)
+- [A flood of presses under faults was refused as `share_full`](flood-with-faults-refuses-more.md): **partly fixed**
 - [`tickrec record` did not pass on a request to suspend or to go on](supervisor-keeps-job-control.md)
 - [`diff` took the square of a linked list's length](diff-of-a-linked-list.md)
 - [A log that nobody read stopped a room's presses](full-log-pipe-stops-f8.md)

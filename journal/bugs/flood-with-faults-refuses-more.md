@@ -52,6 +52,9 @@ The first version had the case's own 11,600 presses, and took two minutes, so th
 | Each server has a hundredth of a core | 787 of the 1,680 presses get no answer in 10 s | Not traced. A room could refuse by itself, but a press that waits may still be saved |
 | Live rooms want more than the disks have, as 80 do here | Presses are refused while the shares are 64% full. The refusal now blames the disks, and not the share | The room for marks could be kept free, but a live room's newest base would then go, and the next press needs that |
 
+The real case was run twice after the fix, on 32 cores at a load of 80 to 145. In one, the driver stopped at a `marks --json` that exited 0 and in whose output it found no list. That was not traced, and did not happen again.
+In the other Budget held, and Answered failed for 515 of 11,716 presses. The first of them came in the burst of 2,000, as two recorders were destroyed.
+
 When all recorders restart, a room takes the first three that answer, and gives each a base, though its own are back a moment later. That makes the second worse.
 The refusal at 72% has [a page of its own](share-full-beside-new-disks.md).
 
