@@ -166,7 +166,9 @@ os::Task<> Attendant::stay_enlisted(os::Address gateway) {
     enlist.set_trouble(state.trouble());
     auto reply = co_await os::attempt(protocol::call(host_, gateway, enlist, kEnlistTimeout));
     if (reply) hear_of_cluster(*reply);
-    co_await os::sleep(host_.loop, reply ? protocol::heartbeat_of(*reply) : kHeartbeat);
+    // Within a co_await, g++ 12 evaluates `*reply` whatever the condition says.
+    const os::Duration pause = reply ? protocol::heartbeat_of(*reply) : kHeartbeat;
+    co_await os::sleep(host_.loop, pause);
   }
 }
 
