@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
@@ -146,11 +147,17 @@ Json Finished::json() const {
 
 os::Task<Finished> run_to_end(os::RealHost& real, Launch launch, os::Duration timeout) {
   const os::Time deadline = real.loop().now() + timeout;
+  // In one pipe, a warning could land in the middle of a long answer.
+  const Fd errors(memfd_create("errors", MFD_CLOEXEC), "make a memory file");
+  if (launch.log.empty()) launch.log = fmt::format("/proc/self/fd/{}", errors.get());
   Child child(real, launch);
   child.close_input();
   Finished finished;
   while (const auto line = co_await child.next_line(deadline)) finished.output += *line + '\n';
   finished.status = co_await child.wait(deadline);
+  // It may have ended just after the deadline.
+  while (const auto line = co_await child.next_line()) finished.output += *line + '\n';
+  finished.output += read_to_end(errors.get());
   finished.cpu_s = child.cpu_s();
   co_return finished;
 }
