@@ -56,3 +56,26 @@ Copying the cached build into a memory file costs 0.4 s. Mapping it would save t
 | All | 62 s | 33 s | |
 
 `split --filter` was tried for the digests, and runs its filters one after another. What is left is GNU ld, and decoding 6 million instructions twice on one core.
+
+## A second pass
+
+One line still took 81 s, for a target of 60: SCons 25, the link 34 and the verdict 22. These are single runs at a load of 50 to 200 on 32 cores, by a trace of the scripts and by `perf`.
+The program, the library and `inspect`'s output were the same before and after, byte for byte.
+
+| Where it went | Change | Before | After |
+|---|---|--:|--:|
+| The build's own link. mold names each archive member, and `tickrec-cc` ran two programs for each of 800 | Each file is looked at once | 18 s | 6 s |
+| Looking for a game's definition in 950 MB of archives | `grep -a`, which does not first rewrite the zeros | 0.65 s for the largest | 0.24 s |
+| `tickrec-link`, before the linker: three `objcopy`s that each read 320 MB, and the inputs' digests | A note is cut out by its offset. The digests are checked beside the names | 7.0 s | 4.4 s |
+| Stubs: searches among 6 million instructions of 136 bytes, and a `multimap` of calls that was made twice | A bitmap of their starts with counts, and one sorted vector | 6.9 s | 3.9 s |
+| Marks | The same bitmap | 7.0 s | 5.5 s |
+| A graft's link followed its checks | Side by side, for a large build | 4.0 s | 2.5 s |
+| Each new member and offset scanned all records for their holders | An index of the records around each struct | 2 s of a verdict | Under 0.5 s |
+| The same, in `inspect` | | 2.1 to 2.4 s | 1.65 s |
+| The bounds of literals: four decodings of the whole table of pieces, and their sorts | No debug pointers, and no addresses in the code | 1.5 s of a script's verdict | Not timed alone |
+| Frost Arena's check, which was 73% of a proof's profile | It finds each enemy's members once | 3.2 s for a play | 2.8 s |
+
+**A wrong guess** was that SCons's 25 s were SCons's own. Half of them were ours.
+
+What is left, in order: GNU ld, 10 s, mostly for debug information. The types of the patch and then of its graft, 3.5 s each, of which a third is libdw sorting line tables to give a file's name.
+Decoding the code three times, 2 s each. Freeing memory as the command ends, 2 s. SHA-256 by coreutils, which does not use the processor's instructions, 3 s. The aim of 15 s needs a link that leaves the unchanged objects alone.

@@ -57,8 +57,13 @@ Plays copy their records in many places, so a record keeps the reading that name
 ## What is left
 
 - A large build that is new on its machine delays its room's first step, by 1.4 s for 1 GB on eight threads. Every message names the build's id, so that cannot simply follow.
-- The packer and the game run at about the same speed, so on full cores their times add up: 4 GB then added 1.4 to 2.1 s. The room's copy into the ring, and an AVX2 hash, are next.
+- The packer and the game run at about the same speed, so on full cores their times add up: 4 GB then added 1.4 to 2.1 s. On a quiet machine it adds 1.0 to 1.25 s, in six starts.
+  ee8e3fa6 hashed with AVX2 and moved the check of cached parts to the other threads. That took a fifth off the cutting thread's profile, but the start then had 1.2 to 1.3 s added, so it was taken back.
+  Half of what was left is copying out of the ring, and the room spends as long copying into it. Stores that pass the cache, or a ring that fits in it, are next.
+- A later room with a world of 500 MB costs its uplink 0.8 to 1.3 s of processor time, for an aim of 1. None of that is assets: it is the first checkpoint, which is hashed (0.3 s), spooled (0.3 s) and copied to its rescue file (0.2 s), though the recorders have it.
+  Asking them first would save the last two, but a press could then not be kept while they are away.
 - All workers fetch an upload from its one gateway. They could fetch from each other. A silent gateway costs 10 s.
 - Code and `ASSETS` must still fit in 960 MiB, the room between the library's address and the world's. More needs a second address for libraries, in the loader, the linker scripts and the graft.
+  Even then x86-64's usual code model reaches only 2 GB, for the code, its marked copy and the globals together. Godot has 24 MB of code.
 - A step may still read only 512 MiB, and that is packed by each uplink.
 - A press whose part is nowhere waits, and could be refused.

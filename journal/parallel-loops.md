@@ -29,9 +29,21 @@ On a busy shared machine. An empty loop costs the tick thread 18 µs with OpenMP
 The reviewer's 150 frames took 8.2 to 8.9 s of processor time recorded, and 9.7 to 12.5 s plain, where idle threads spin. They ran in 5.2 to 7.6 s, against 5.0 to 5.3, on four cores that others used too.
 `bench/loops/run` gave anything from 46% to 482% of the plain rate there, so it needs a quiet machine.
 
-On one, [TBB missed the 90%](../docs/performance.md#parallel-loops). By reading, there are two causes. No task is stolen, so a loop lasts as long as its slowest core: plain OpenMP, which is split the same way, was as slow.
-And four jobs take three rounds, between which the threads sleep, where the real libraries spin. That fits the 0.15 ms more that each of 20 loops lost.
-The next steps are a short spin in `JobThreads`, and more members than cores. The second must keep each member's slot below the arena's size.
+On one, TBB missed the 90%. Two changes followed, at 72f783c5: job threads spin for up to 2,000 pauses between a server's rounds, and a TBB team has four members for each core, up to 16.
+
+| Recorded against plain, %: median; range of six runs | One loop in a frame | 20 loops |
+|---|--:|--:|
+| TBB before, beside other benchmarks | 88; 76 to 96 | 76; 65 to 85 |
+| TBB after, at ee8e3fa6 on a machine of its own | 88; 85 to 93 | 84; 74 to 89 |
+| OpenMP before | 102; 90 to 120 | 96; 74 to 116 |
+| OpenMP after, 12 runs at aa72ae87 and ee8e3fa6 | 99; 85 to 124 | 89; 78 to 120 |
+
+The machines differ, so the spin's gain is not shown by itself. **A wrong guess** was that the team had four members. It goes by the machine's 32 cores and not by the benchmark's four, so it had 16 already.
+More members therefore change nothing here. They are for uneven loops on machines with under 16 cores, and have a test but no figure.
+
+**What stands in the way.** Recorded, both libraries' frames run at 43 to 49 a second. Plain TBB reaches 54, and plain OpenMP 40 to 53, so the gap is what stealing gains.
+On one core the recorded program took 8% more processor time than the plain one for 40 frames, with its start. And with 16 equal members on four uneven cores, each core idles for half a member on average, which would be an eighth.
+The next step is members that shrink towards the end, so that the last ones are small. It needs a partitioner's tree to be cut unevenly.
 
 ## What went wrong
 
