@@ -45,7 +45,7 @@ Its values were at first compared only at checkpoints, which [passed a brief dif
 | **Play the original beside it** | 2 S | S | Chosen. In the reference room, comparing costs under 2% of the two plays |
 | Treat it as `--from 0` | 2 S | S | A proof would start at step 0, and any early doubt would slow every later step |
 
-A later attempt is grafted onto it, plays the window at once as a preview, and then follows the stones by the same pass. If it stops or leaves a doubt in the window, its own library plays from step 0 as before.
+A later attempt is grafted onto it, and follows the stones by the same pass while its window plays as a preview. It must have the first one's hash in every step. If it stops or leaves a doubt in the window, its own library plays from step 0 as before.
 Only the latest attempt that it can be grafted onto is followed, since the window is played first.
 
 ## Games that log, and servers
@@ -78,6 +78,20 @@ If the bytes last, the first joins fail, and one interval's time is lost. That i
 It uses the caller's cores alone, since comparing values needs the debug information that workers are not sent.
 
 A model tester gave a threaded server 17 patches that plant something early, use it later and wipe it before the window. None was confirmed, and each had the verdict of one core. No real game's server was tried.
+
+## Script edits
+
+Brawl's own room leaves a doubt in step 12, since Chipmunk hashes addresses that any new text moves. Every later comparison then walked both worlds whole, though whatever it found was to be excused by the swap from step 0.
+On a session of 1,800 steps that took 125 s of processor time, of which the walks were about half.
+
+| After the doubt | Processor time | |
+|---|--:|---|
+| Go on comparing | 125 s | As in 0.3.0 |
+| **The own room plays alone, beside the swap** | 62 s | Chosen. Both were timed on a busy machine |
+| End the own room three minutes later, as after a difference | Not built | It would miss a later crash, which 0.3.0 finds |
+
+What is left is three plays of the session, two of them watched, and a watched step of Brawl costs about 1.5 times a plain one. So two cores cannot meet 1.3 S + 2 G.
+The next step is to split the swap's pair at the checkpoints. That needs a join by something other than hashes, since a swap in a later step lays its new code elsewhere.
 
 ## Proofs
 
@@ -113,7 +127,7 @@ On a quiet machine with 28 workers, the reference room's pass took 4.9 s. Its pi
 So on one machine the time is the steps', and the miss on 100 machines is still not explained. docs/performance.md has the quiet figures.
 
 The past could begin beside the window. That would gain up to G for a pass, but a patch that differs would waste the whole session's processor time on workers.
-A later attempt with a new field needs its past in any case, so there it is the next step: on one core its window takes 4.5 s of 7.6. It needs a recording that two threads can read.
+A later attempt with a new field needs its past in any case, so there it does begin beside the window.
 
 Set 1 of `bench/verdicts`, with 40 unrelated pairs, gave 0.3.0's verdict, method and first difference in all 279 cases, with and without `--press-every 100`.
 The generated games now have a checkpoint every 30 steps. Of 132 patches to them, 126 were judged rightly, and six to Lua were `inconclusive`, as many as with 0.3.0. None of 30 generated proofs was wrong.
@@ -122,8 +136,27 @@ Each condition was switched off in turn, and `tests/e2e/patch/test_induction.py`
 Three of the first tests passed without their guards, and were rewritten.
 That was repeated once pairs and the count of scopes were in, with 17 switches. The test of a pair's order of inputs passed without its guard, and was rewritten. Allowed imports had had no test.
 
+It was repeated a third time, with 30 switches that included those of a patch's own past. These had no test that failed:
+
+| Condition | Outcome |
+|---|---|
+| Step 0's hash and messages | The graft's own comparison of set-up guards it too. A new test fails once both are off |
+| The order of a server's inputs, where its bytes are equal | It got a test, which failed on the real code too: [a wrong pass](bugs/input-taken-sooner-passes.md) |
+| A later attempt's allowed imports and decoder, and a crash of a script's own room | Each got a test that fails without it |
+| No swapped script | Still none. A swapped world lacks the logged hash, so the condition on hashes ends the induction at once |
+| No patch of an older tickrec | Still none. It would need a new fixture, built by that release |
+| No changed file | Still none. It should matter only on workers, which are not sent the files, and no test can make sure that one of them plays a given interval |
+
 ## Wrong guesses
 
 - A failed fix's second try was expected to fall from 28 s to 7 s. Ashfall's wrong fix differs in step 1, so nothing of it can be split.
 - The first version let the grafted library play on for three minutes after it had differed, as any patch does in case it crashes. Only the patch's own library can overturn a window, so that play now ends at its first difference.
 - With one core the command still counted two, its least number of jobs. The Dealer then gave it two intervals, which each took twice as long as a worker's.
+- A test that failed with its condition switched off was taken for a good one, before it had been run with the condition on. It failed there too.
+
+## Not done
+
+- A later attempt is held to the first one's hashes and decoded inputs, but not to the order in which a server puts and takes them. Its intervals are new processes, so it might take an earlier interval's input sooner, unseen.
+  One try to show that got the right verdict, since the world has a flag for untaken inputs. Adding `input_calls` to `print_of()` would close it.
+- A first attempt is compared in every step even if it will differ in the window, or is for a proof. Where comparing is dear, as in a world of many small objects, that slows it. No such game was timed.
+- With a real new field, Brawl "Differs" in step 37, as in 0.3.0: its heap moves, and Chipmunk hashes addresses. The benchmark gives it a new global.

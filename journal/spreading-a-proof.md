@@ -29,8 +29,12 @@ The Crew now counts its own jobs at each worker, gives a proof one for each core
 A whole session then takes about 35 s, and the 20 long plays leave only nine cores for the short ones. Neither run kept its shares' times, which the report's `pieces` has. Read those first, on separate machines.
 In one run with eight workers on a busy machine, each had one share at a time, and nearly always the next within 20 ms.
 
+A profile of one proof on five cores gave 87% of the processor time to the players, and nearly all of that to the game's own code. The 15 other seeds were 55% of the plays' time.
+So little can be taken out. On 29 busy cores of one machine the work alone takes 32 s, after the window's 2.7, which is more than the must of 100 workers.
+
 ## Not done
 
+- Each share of short plays makes the worlds near the bug again, which is about 1,200 steps. Sending those would save about 4% of the work.
 - The longest play is the whole session in a room of another seed, and cannot be split. Recording the original's other seeds once would bring it down to 21 G, and leave the work as it is.
 - Each share brings the whole patch, with its debug information, and links it again.
 - An interrupted command withdraws nothing. Its shares stand aside after 2 s and are dropped after 15, as any play's are.

@@ -275,6 +275,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
+- [A server's patch passed though it took an input sooner, before the window](input-taken-sooner-passes.md)
 - [A dead word of Lua's hides a change to a block that no plain pointer leads to](dead-word-hides-a-block.md): **open**
 - [A patch with a new field passed though it differed for a moment before the window](brief-difference-passes.md)
 - [After an outage, a list took a mark's age from its room's calendar](outage-leaves-rooms-date.md)
