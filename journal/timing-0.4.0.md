@@ -104,6 +104,33 @@ We guessed at two raised priorities, and switched each off in turn, on a shared 
 The runs are noisy, but point to the recorder, which [has the steps' priority for a tenth of a core](slow-holders.md). This benchmark puts three recorders on the core, so three tenths are raised, where a machine of the fleet has one.
 That priority makes acknowledgements quicker on a fleet, which this benchmark does not show, so it stays. The next step is to leave the intake of first bases out of what is raised, unless a press waits.
 
+## The reference room
+
+`reference.toml` was cut to 120 s, with its full disks. The commits took turns on a 32-core AMD EPYC virtual machine that did nothing else, each with its own driver. Runs are in order here.
+Each has 221 ordinary presses, and 19 in the first 10 s, whose p99 is their worst.
+
+### Beside the baseline
+
+91dbf149 is from a few minutes before the release's last change of code. Every gate held in its runs, without part 3 of Tick. The baseline's first run failed the Tick gate of its day.
+
+| | 389ed7a | 91dbf149 |
+|---|--:|--:|
+| F8-to-rerun of ordinary presses: median, s | 0.87; 0.87; 0.85 | 0.40; 0.40; 0.39 |
+| Its p99 | 4.36; 0.93; 0.91 | 0.54; 0.53; 0.499 |
+| In the first 10 s | 13.4; one press shortened; 5.5 | 1.40; 1.26; 1.20 |
+| Acknowledgement of ordinary presses, p99, ms | 1,840; 44; 43 | 19; 19; 17 |
+| A patch's verdict, p99, s | 1.16; 1.23; 1.25 | 1.17; 1.19; 1.09 |
+| An unmarked moment restored, the worst of 67, s | 7.5; 3.0; 3.5 | 2.2; 2.1; 2.0 |
+| Added to a step, p99.9, µs | 246; 596; 592 | 245; 246; 200 |
+| Steps with over 2 ms added, of 458,000 | 101; 0; 0 | 0; 2; 0 |
+| Late steps | 1,049; 384; 236 | 0; 0; 4 |
+| Unhashed steps | 0; 11; 5 | 0; 0; 0 |
+| Recording CPU of a room, % | 0.96; 0.83; 0.77 | 1.21; 1.25; 1.10 |
+| Recording memory, MB | 88; 84; 83 | 51; 51; 51 |
+| Bytes written, against naive, % | 3.8; 3.8; 3.9 | 5.2; 5.0; 5.1 |
+
+So a press takes under half the time, and a room pays about two fifths more processor time and a third more bytes.
+
 ## The package
 
 `./run demo` and `./run package` passed in a clean clone, with a warm compiler cache and the packages already installed.
