@@ -79,3 +79,8 @@ A listing now reads and writes each mark. Its profile is flat: a third is SQLite
 
 With all of this in, `Overload.AGatewayThatWasCutOffCopiesNothing` ordered one copy, 9.5 s after a cut of 6 s. Thirteen recorders had fallen silent only once the rest were back, and twelve of them had just been heard again.
 The gateway doubted its view only while the number that were up rose above its peak. It now also does so while any is heard but not yet up, for at most 40 s. Which change had brought this on was not bisected.
+
+## The request that meets the damage
+
+At first it got "try again", while those after it waited for the new index. The simulation allows no such answer at the end of a run, and one seed's damaged page lay unread until then.
+So a read is now made once more, after the rebuild. `DamageOnlyDelaysTheRightAnswer` used to allow an error, and no longer does.

@@ -34,6 +34,25 @@ void Gateway::serve_people() {
   (server_.on<Requests>(kRoomsAndReaders, answer), ...);
 }
 
+// A request that finds the index damaged waits for the new one, like those that come after it.
+template <typename Request, typename Reply>
+os::Task<Reply> Gateway::read(Reading<Request, Reply> reading, Caller caller, Request request) {
+  const bool was_caught_up = caught_up();
+  const uint64_t fresh_starts = index_.fresh_starts();
+  os::Outcome<Reply> first = co_await os::attempt((this->*reading)(caller, request));
+  const bool met_damage = !index_.is_sound() || index_.fresh_starts() != fresh_starts;
+  if (first || !was_caught_up || !met_damage) co_return std::move(*first);
+  co_return co_await (this->*reading)(std::move(caller), std::move(request));
+}
+
+template <typename... Requests>
+void Gateway::serve_readers() {
+  (server_.on<Requests>(kRoomsAndReaders,
+                        std::bind_front(&Gateway::read<Requests, typename Requests::Reply>, this,
+                                        Reading<Requests>(&Gateway::ask))),
+   ...);
+}
+
 Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gatekeeper)
     : host_(host),
       gatekeeper_(gatekeeper),
@@ -98,14 +117,15 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
   server_.on<ledger::NameWitnesses>(
       kServers, [this](const Caller&, const ledger::NameWitnesses&) { return feed_.witnesses(); });
   server_.on<Place>(kAnyone, std::bind_front(&Gateway::place, this));
-  server_.on<SearchMarks>(kRoomsAndReaders, std::bind_front(&Gateway::ask_serialised, this));
+  server_.on<SearchMarks>(kRoomsAndReaders, std::bind_front(&Gateway::read<SearchMarks, Bytes>,
+                                                            this, &Gateway::ask_serialised));
   server_.on<RenewToken>({Role::kSigner}, [this](const Caller&, RenewToken request) {
     return renew(std::move(request));
   });
-  serve_people<LocateMark, LocateSteps, DescribeMark, SearchSessions, DescribeSession, ReleaseMarks,
-               ReleaseMatching, RestoreMarks, GetVersion, NoteSaved, Find, EditMark, GetStatus,
-               Drain, RevokeToken, ListRules, ChangeRule, ListHooks, ChangeHook, TestHook,
-               ListQuotas, SetQuota>();
+  serve_readers<LocateMark, LocateSteps, DescribeMark, SearchSessions, DescribeSession, Find>();
+  serve_people<ReleaseMarks, ReleaseMatching, RestoreMarks, GetVersion, NoteSaved, EditMark,
+               GetStatus, Drain, RevokeToken, ListRules, ChangeRule, ListHooks, ChangeHook,
+               TestHook, ListQuotas, SetQuota>();
 }
 
 Inventory::Reply Gateway::hear(Index::Way way, const Inventory& inventory) {

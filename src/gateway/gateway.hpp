@@ -117,6 +117,12 @@ class Gateway {
  private:
   template <typename... Requests>
   void serve_people();
+  template <typename Request, typename Reply = typename Request::Reply>
+  using Reading = os::Task<Reply> (Gateway::*)(protocol::Caller, Request);
+  template <typename Request, typename Reply>
+  os::Task<Reply> read(Reading<Request, Reply> reading, protocol::Caller caller, Request request);
+  template <typename... Requests>
+  void serve_readers();
   void screen(const protocol::Caller& caller, protocol::Roles roles, std::string_view action,
               unsigned cost);
   // As admit(), and then brings the index up to date with the ledger, if it can.

@@ -138,24 +138,24 @@ TEST_F(SavedIndexTest, MarksOnDiskAreRepairedWhenTheirRecorderGoes) {
   EXPECT_EQ(ask(GetStatus())->marks().at(MarkSummary::HELD), marks.size());
 }
 
-TEST_F(SavedIndexTest, DamageGivesAnErrorOrTheRightAnswerAndThenGoes) {
+TEST_F(SavedIndexTest, DamageOnlyDelaysTheRightAnswer) {
   const std::vector<Bytes> right = view_of("east");
   const sim::Storage whole = disk.copy();
-  int refusals = 0;
+  int rebuilds = 0;
   const uint64_t size = whole.names.at("/gateway/index-pages")->cached.size;
   for (uint64_t offset = 100; offset < size; offset += 5 * cache::PageFile::kPageBytes) {
     running.erase("west");
     disk = whole.copy();
     restart_west();
     disk.names.at("/gateway/index-pages")->cached.write(offset, "?");
-    const std::vector<Bytes> view = view_of("west");
-    refusals += view.empty() ? 1 : 0;
-    EXPECT_TRUE(view.empty() || view == right);
+    const auto listings_before = listings;
+    EXPECT_TRUE(view_of("west") == right);
+    rebuilds += listings > listings_before ? 1 : 0;
     universe.run_for(kSettle);
     EXPECT_TRUE(view_of("west") == right);
     EXPECT_EQ(orders_of_west(), 0);
   }
-  EXPECT_GT(refusals, 0);
+  EXPECT_GT(rebuilds, 0);
 }
 
 TEST_F(SavedIndexTest, OnAFullDiskItAnswersAndSaysSo) {
