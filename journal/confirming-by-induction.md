@@ -156,7 +156,6 @@ It was repeated a third time, with 30 switches that included those of a patch's 
 
 ## Not done
 
-- A later attempt is held to the first one's hashes and decoded inputs, but not to the order in which a server puts and takes them. Its intervals are new processes, so it might take an earlier interval's input sooner, unseen.
-  One try to show that got the right verdict, since the world has a flag for untaken inputs. Adding `input_calls` to `print_of()` would close it.
+- A step's print has the order in which a server puts and takes its inputs, but that has no test. One try to pass a later attempt that takes an input sooner got the right verdict without it, since the world has a flag for untaken inputs.
 - A first attempt is compared in every step even if it will differ in the window, or is for a proof. Where comparing is dear, as in a world of many small objects, that slows it. No such game was timed.
 - With a real new field, Brawl "Differs" in step 37, as in 0.3.0: its heap moves, and Chipmunk hashes addresses. The benchmark gives it a new global.

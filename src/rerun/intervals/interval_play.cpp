@@ -303,7 +303,9 @@ class Walker {
 
 }  // namespace
 
-uint64_t print_of(const Answer& step) { return add_print(step.hash(), step.decoded_inputs()); }
+uint64_t print_of(const Answer& step) {
+  return add_print(add_print(step.hash(), step.decoded_inputs()), step.input_calls());
+}
 
 uint64_t add_print(uint64_t digest, uint64_t print) {
   return XXH3_64bits_withSeed(&print, sizeof print, digest);

@@ -23,7 +23,7 @@ struct BareWorld {
 // Nothing unless that very step has a checkpoint in reach. Throws as open_steps() does.
 std::optional<BareWorld> restore_checkpoint(Recording& recording, Step step);
 
-// Stands for the world after a hashed step, and for what a server has decoded in it.
+// Stands for the world after a hashed step, and for how a server has put and taken inputs in it.
 uint64_t print_of(const Answer& step);
 // Takes the next step's print into a digest of those before it, which starts as 0.
 uint64_t add_print(uint64_t digest, uint64_t print);
