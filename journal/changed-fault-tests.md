@@ -232,3 +232,8 @@ The next command must still be refused and give the provider's reason.
 With seed 7, `changes_and_reads_are_linearizable` failed for three marks, each on a read whose status was 256 times `x`. The audit's own script had set that, to try the limit on a status, and had not noted it among the contested changes.
 The script now sets no contested mark's status. The check, the faults and the seed are the same, and it still tries that limit on every other mark.
 Another model has read the change, and found it as strict.
+
+## The audit's recorded servers
+
+`tickrec record` now starts the server as its child. So the servers run, which killed that command's children to kill an uplink, killed three servers and then waited for their replies.
+It now kills the server's children, and notes each kill. The checks are the same. In a run it then killed 60 uplinks, and every server went on.

@@ -1,4 +1,6 @@
 """Recorded servers of bank.c, their customers, and the engineers who patch them."""
+import contextlib
+import os
 import re
 import signal
 import socket
@@ -10,7 +12,7 @@ from threading import Thread
 
 from machine import PATIENCE_S, Machine
 from record import Event
-from rooms import end, signal_uplink
+from rooms import children_of, end
 
 LIMIT = 100
 BUILDS = ("RECORDED", "HARMLESS", "FIXED", "WIDER", "WIDER-FIXED")  # By their definitions.
@@ -53,6 +55,14 @@ class Bank:
     def press(self) -> None:
         self.pressed += 1
         self.send(press=self.pressed)
+
+    def kill_uplink(self) -> None:
+        """The server is the command's child, and the uplink is the server's."""
+        for uplink in (pid for server in children_of(self.process.pid)
+                       for pid in children_of(server)):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(uplink, signal.SIGKILL)
+                self.machine.note("bank_uplink_killed", bank=self.name)
 
     def close(self, number: int) -> None:
         deadline = time.monotonic() + PATIENCE_S
@@ -97,7 +107,7 @@ class Banker:
                     time.sleep(dice.uniform(0, 0.1))
                 bank.press()
                 if fate == "kill_uplink":
-                    signal_uplink(bank.process, signal.SIGKILL)
+                    bank.kill_uplink()
             bank.close(signal.SIGKILL if fate == "kill_server" else signal.SIGTERM)
 
     def ask(self, question: str, mark: Event, command: str, *flags: object,

@@ -35,11 +35,15 @@ def cost_us(step: Event) -> int:
     return step["cpu_us"] + step["blocked_us"]
 
 
-def uplinks_of(room: subprocess.Popen[str]) -> list[int]:
+def children_of(parent: int) -> list[int]:
     with contextlib.suppress(OSError):
-        lists = Path(f"/proc/{room.pid}/task").glob("*/children")
+        lists = Path(f"/proc/{parent}/task").glob("*/children")
         return [int(pid) for path in lists for pid in path.read_text().split()]
     return []
+
+
+def uplinks_of(room: subprocess.Popen[str]) -> list[int]:
+    return children_of(room.pid)
 
 
 def signal_uplink(room: subprocess.Popen[str], number: int) -> list[int]:
