@@ -111,3 +111,5 @@ The simulation of plays had missed this, since its waits ran from each play's ow
 
 It costs 2 to 5% more processor time in those rows, and changes neither the burst nor the spike. Two more ideas were tried, in a first model whose waiting plays seemed to stand still.
 Shortening the expected wait once another play has opened gained 3%. Pricing new plays by the longest waits gained nothing. Neither was kept.
+
+**The question.** With that change, `limits.toml` on 500 machines had a worse tail for heavy rooms than before, on hosts that took more. Is the change to blame? In one run of the playtest on 100 machines, without faults and with half as many presses again, each command draws the old rule or the new one.
