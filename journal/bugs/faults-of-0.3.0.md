@@ -5,6 +5,10 @@ A test of processes was run on a build of that commit. For a C++ test, the fix's
 
 That found two gaps: one fault had no test, and one test had come to pass without its fix. A first try used a build that lacked its libraries, so most tests "failed" only to link.
 
+The testers' own 26 cases were run at 81ad997f, on 32 cores at a load of 45 to 200. 24 passed, and `system-containers-count-thrice` [failed](system-containers-count-thrice.md#why-its-case-still-fails).
+`worker-as-process-1-keeps-zombies` stopped with an error of its own in two of six runs, and passed the other four. It kills a play 0.3 s after it sees one, and that play had ended.
+In the one such run that was traced, the re-run of 1.8 s had been split five ways, and was `identical`. No run left a zombie.
+
 ## Losses and wrong answers
 
 | Fault | Test | Without the fix | State |
