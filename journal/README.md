@@ -227,6 +227,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [What fixing the bugs of e554561 cost](cost-of-the-fixes.md)
 - [The checks after the last fixes](last-checks.md)
 - [The check of 0.2.0](last-audit.md)
+- [The check of 0.4.0](audit-of-0.4.0.md)
 - [Fault tests that changed since ff0cc037](changed-fault-tests.md)
 - [Finding rare failures of the cluster tests](pausing-the-cluster-tests.md)
 - [How blame finds a write](blame.md)
