@@ -234,3 +234,91 @@ One run of `limits.toml --scale 0.5` followed on the same machines, with 3,207 p
 
 **The question.** Recorders now read large requests off their loop, and raise their priority when they are behind. Young rooms wait longer for late recorders. All three could change the start, when every room and holder makes its first world.
 Does `fleet.toml` still hold its gates on 100 machines? If so, what are the release's figures on 1,000, and does `limits.toml` now hold Honest shedding?
+
+On 100 machines, ea07150b met every must for F8-to-rerun and acknowledgements, and the start was no worse. It failed Tick, and Recovers: re-runs had a p99 of 0.88 s before the faults and 1.29 after.
+
+1,000 machines were refused a fourth time. This is one run of ee0ed8ab on 500, where G was 0.66 s and 159 patches were confirmed beside the presses. The limit is about 0.3 s at the median and 0.8 s at 99%.
+[The manual](../docs/performance.md#the-fleet) has both runs beside the musts. **It failed Tick and Recovers, and was slower than the third run:** 3.06 s at 99% against 2.87, with 4.0% of steps late against 1.7.
+Its hosts took 20% of a core or more in a tenth of all seconds, against 7%. The two ran on different machines, so we cannot say how much of the difference is the product's.
+
+| Presses, ms | Median | 90% | 99% | Last | Longest phase of the slowest tenth, in |
+|---|--:|--:|--:|--:|--:|
+| **all: 1707** | 850 | 2000 | 3060 | 5290 | |
+| save | 55 | 160 | 1060 | 2600 | 17 |
+| command | 18 | 64 | 296 | 1220 | 2 |
+| find | 95 | 233 | 888 | 2050 | 19 |
+| dispatch | 38 | 371 | 1240 | 2130 | 51 |
+| restore | 158 | 333 | 728 | 1610 | 8 |
+| catch_up | 0 | 43 | 122 | 232 | 0 |
+| play | 368 | 714 | 1380 | 1970 | 74 |
+| rest | 12 | 28 | 77 | 322 | 0 |
+| **at_fault: 29** | 2280 | 3060 | 3800 | 3800 | |
+| save | 138 | 1300 | 1590 | 1590 | 0 |
+| command | 30 | 126 | 492 | 492 | 0 |
+| find | 147 | 511 | 1660 | 1660 | 1 |
+| dispatch | 289 | 1160 | 1800 | 1800 | 1 |
+| restore | 211 | 477 | 734 | 734 | 0 |
+| catch_up | 0 | 89 | 113 | 113 | 0 |
+| play | 581 | 994 | 1520 | 1520 | 1 |
+| rest | 17 | 39 | 50 | 50 | 0 |
+| **at_start: 47** | 931 | 2540 | 5290 | 5290 | |
+| save | 194 | 2140 | 2600 | 2600 | 5 |
+| command | 11 | 70 | 769 | 769 | 0 |
+| find | 95 | 696 | 2050 | 2050 | 0 |
+| dispatch | 11 | 44 | 259 | 259 | 0 |
+| restore | 145 | 231 | 489 | 489 | 0 |
+| catch_up | 0 | 0 | 0 | 0 | 0 |
+| play | 239 | 433 | 671 | 671 | 0 |
+| rest | 17 | 31 | 67 | 67 | 0 |
+| **in_burst: 230** | 2130 | 2900 | 3370 | 3630 | |
+| save | 80 | 269 | 1270 | 2510 | 3 |
+| command | 41 | 144 | 480 | 616 | 0 |
+| find | 194 | 659 | 1440 | 1760 | 5 |
+| dispatch | 294 | 1130 | 1670 | 2130 | 7 |
+| restore | 257 | 591 | 1040 | 1610 | 0 |
+| catch_up | 0 | 87 | 185 | 232 | 0 |
+| play | 752 | 1320 | 1740 | 1970 | 8 |
+| rest | 19 | 46 | 142 | 322 | 0 |
+| **ordinary: 1401** | 803 | 1160 | 1980 | 3030 | |
+| save | 53 | 131 | 355 | 571 | 3 |
+| command | 17 | 43 | 237 | 1220 | 5 |
+| find | 87 | 168 | 544 | 1560 | 14 |
+| dispatch | 31 | 257 | 524 | 1830 | 20 |
+| restore | 147 | 285 | 552 | 1160 | 21 |
+| catch_up | 0 | 41 | 92 | 214 | 0 |
+| play | 352 | 514 | 862 | 1220 | 78 |
+| rest | 12 | 22 | 62 | 283 | 0 |
+
+| Cores, % | games | driver | uplinks | recorder | gateway | worker | plays | others | interrupts | stolen | disk | idle | Packets a second: median; 99% | MB sent a second | Connections |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| events, gateway m499 | 0 | 2 | 0 | 2 | 14 | 0 | 0 | 13 | 3 | 10 | 0 | 58 | 342; 1910 | 0.1; 10.5 | 407; 659 |
+| events, with rooms | 35 | 6 | 3 | 2 | 0 | 0 | 0 | 7 | 2 | 6 | 0 | 40 | 201; 831 | 0.3; 7.8 | 167; 279 |
+| events, without rooms | 0 | 2 | 0 | 2 | 0 | 1 | 31 | 11 | 2 | 7 | 0 | 43 | 289; 1570 | 0.0; 6.3 | 269; 463 |
+| quiet, gateway m499 | 0 | 2 | 0 | 2 | 10 | 0 | 0 | 11 | 2 | 19 | 0 | 55 | 306; 729 | 0.1; 8.4 | 263; 670 |
+| quiet, with rooms | 35 | 5 | 2 | 2 | 0 | 0 | 0 | 6 | 2 | 6 | 0 | 42 | 182; 537 | 0.3; 5.3 | 142; 261 |
+| quiet, without rooms | 0 | 2 | 0 | 2 | 0 | 1 | 26 | 10 | 2 | 8 | 0 | 50 | 257; 894 | 0.0; 3.8 | 250; 432 |
+| start, gateway m499 | 0 | 2 | 0 | 7 | 10 | 0 | 0 | 14 | 3 | 0 | 0 | 65 | 373; 1400 | 0.1; 0.4 | 148; 185 |
+| start, with rooms | 36 | 5 | 8 | 5 | 0 | 3 | 2 | 7 | 2 | 5 | 0 | 26 | 227; 1130 | 0.3; 4.2 | 94; 182 |
+| start, without rooms | 0 | 2 | 0 | 5 | 0 | 3 | 3 | 8 | 2 | 6 | 0 | 71 | 160; 1130 | 0.0; 2.6 | 222; 299 |
+
+**Why the last were last.** As before: the burst's presses waited for cores, and the first ten seconds' to be saved and found. No machine in the middle was full.
+
+**What stands in the way.** A burst needs 1.3 s of every spare core, and a press rests on about nine machines, of which a host starves one more often than not. A look-up computes for 15 to 20 ms, at low priority beside rooms.
+To move that work from the command to an idle machine with warm connections is the next design to try. Recovers compares a p99 of about 400 presses with one of 230, which a few starved holders decide.
+
+### The hard cases again
+
+`limits.toml --scale 0.5` followed on the same machines. Every re-run was exact, and no mark was lost. **Honest shedding held,** so [the earlier failure](unlisted-screenshots.md) did not come back. It failed Tick and Recovers.
+
+| s: median; 99% | The must, at 99% | F8-to-rerun | Saved |
+|---|--:|--:|--:|
+| Quiet: heavy rooms | 5.1 | 5.6; **24.4** | 0.11; 0.94 |
+| Rooms that drift | 2.9 | 2.6; **14.6** | 0.05; 0.86 |
+| Reference rooms | 2.9 | 1.7; **4.4** | 0.05; 0.43 |
+| Ten times the presses | 20 | 6.0; **22.0** | 0.08; 0.94 |
+| The spike, and its last | 30, and 3 to save | 13.1; 32.4; **43** | 0.21; 2.5; **7.7** |
+| A new build | 3 to save | 2.1; 6.8 | 1.2; **4.2** |
+| A third of the recorders down | 3 to save | 5.7; **24.5** | 0.16; **5.3**, and one never |
+
+Quiet heavy and drifting presses were worse than before, and so was the dearest re-run's processor time: 26 s against 15.5. The hosts took 45% at 99%, against 23%. [The dealer had changed too](heavy-presses.md#the-playtest-on-100-machines).
+295 rooms left a healthy recorder, as 359 had before. That is 15%, where `fleet.toml` may have 2, and is not traced.

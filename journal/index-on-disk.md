@@ -84,3 +84,4 @@ The gateway doubted its view only while the number that were up rose above its p
 
 At first it got "try again", while those after it waited for the new index. The simulation allows no such answer at the end of a run, and one seed's damaged page lay unread until then.
 So a read is now made once more, after the rebuild. `DamageOnlyDelaysTheRightAnswer` used to allow an error, and no longer does.
+Another model found that test stricter, and damaged a running gateway's index 18 times. The commands were right at once. The HTTP API does not take that way, and still gave four of six requests a 503.
