@@ -116,3 +116,22 @@ Most is the kernel finding and freeing 4 KiB pages. A small program timed the wa
 Aligned writes were taken. Side by side they cut the rescue thread from 36 to 31 ms, and the uplink's other thread, which removes the file, from 48 to 44.
 `fallocate` would have the device allocate and discard 1.6 GB a second. `pwrite` alone leaves the copy's pages unmapped, so a step that helps with a checkpoint would take page faults, against rule 49.
 The next step is to map them in `PageCopy::prepare`, which would save about 20 ms.
+
+## On four cores
+
+Twelve quiet cores were not to be had. These are single runs of 8310fac9, with rooms of 40 MB for 40 s, six recorders, nine workers and two presses in three seconds. The driver shares the cores, and other work loaded the rest of the computer to over 100.
+Rates are those asked for. No earlier build was run beside them.
+
+| Rooms a second | Cores | Presses of 27 that were answered in time | Rooms that went to the disk | ms a room | The 40 s took |
+|--:|---|---|--:|--:|--:|
+| 10 | Four that were idle | All: in 1.2 s at the median, and 2.9 at worst. Re-runs took 7.3 s, and up to 17 | 24 of 431 | 244 | 42 s |
+| 13.4 | Four that were idle | None | 395 of 536 | 469 | 79 s |
+| 10 | Four that other work used too | 1. The rest met no running room, though uplinks logged 16 slow marks | 150 of 515 | 356 | 70 s |
+| 13.4 | The same | None | 394 of 535 | 524 | 87 s |
+| 14 | Three of those | None | 160 of 523 | 417 | 90 s |
+
+**So the must is missed, and overload still collapses.** In proportion, twelve cores would hold 30 a second and fail at 40, though 244 ms would allow 49.
+
+What stands in the way: the second run logged 142 moves from a recorder that stayed behind. Each still makes its room pack, and a room that has packed for that reason goes to the disk.
+The driver starts rooms on time whatever the backlog, and falls seconds behind itself, so these runs do not show what a tester in a running room would see.
+The next steps are to let a room that is only a recipe change recorders without packing, and to find why an uplink's `faccessat` and `getdents` grow from 2 ms to 15 under overload.
