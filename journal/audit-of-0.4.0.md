@@ -2,7 +2,7 @@
 
 A model that wrote none of the product listed its promises, recorded what clients sent and got back while machines failed, and held the record against each. It did so before the last fixes, and again after them.
 
-**On the final code no saved mark or acknowledged change was lost, no re-run was inexact and no verdict was wrong.** But only one of the five runs passed. The others were late or refused, or broke the order of eviction or of shedding, on a computer that was overloaded.
+**On the final code no saved mark or acknowledged change was lost, no re-run was inexact and no verdict was wrong.** But only one of the five runs passed, and a sixth, after two more fixes, met a list that gave one mark a wrong age. The other four were late or refused, or broke the order of eviction or of shedding, on a computer that was overloaded.
 
 ## The promises
 
@@ -73,6 +73,10 @@ Each had six cores of 32, which other work shared, and the time was judged. They
 | Steps over 2 ms | Each was preempted, and none was blocked. There was no unrecorded control |
 
 Two changes to the product came after these runs: reads wait for a damaged gateway index to be rebuilt, and a later attempt's prints cover a server's input calls. The first was tried on a running cluster. Commands got the right answer in all 12 tries, and the HTTP API gave 503 in 4 of 6.
+
+`record-check` then ran once more, on 81ad997f, with seed 5086, four cores and 13 faults. Its 602 re-runs were exact and it lost nothing. **But it failed, on a wrong answer:** three confirmed lists by age took one mark for 6 to 13 s newer than it was.
+That mark was saved while both gateways were frozen, and its holders lost power a second later, for 5 s. It then had a fourth holder.
+Since 3993639d such a mark goes by the latest date that a holder gave it, so the likely cause is the date of that later copy. That was not shown. No release took a wrong mark. It is a known issue, and has no test yet.
 
 ## Before the last fixes
 
