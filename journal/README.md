@@ -114,6 +114,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [How a recorder stores things](recorder-store.md)
 - [The size of a recorder's index](recorder-index.md)
 - [Paging sessions out of a recorder](paging.md)
+- [One recorder's intake on many cores](intake.md)
 - [Quotas for teams](quotas.md)
 - [Tombstones on disk alone](old-tombstones.md)
 - [Old marks on full shares](old-marks.md)

@@ -60,8 +60,13 @@ The rest stay at their other copies, and are listed as short.
 
 The three holders of a note each read a mark back, so a move downloads it four times. That proves their keys and that they see one store, which no cheaper check does.
 
+## Mutants
+
+The simulation catches both mutants of rule 51. Dropping hot copies for a note that one machine has fails in seed 0, and counting every store as two machines in seed 1.
+
 ## Not done
 
+- In fault runs on a loaded computer, marks moved at 5 to 10 a second, and those that had failed waited a minute after a repair. The pause between passes is twenty times a pass's length, which includes its waits for repair, and should not.
 - A backup that is cut short between a mark's packs and its file leaves those packs, unless a later run copies the mark. To sweep them needs a lock on the bucket.
 - The load driver's stores are folders, and never slow or full. Only the simulation and the MinIO tests have those faults.
 - A re-run fetches from the holders of a note even while a hot copy answers, which costs downloads. Lookups could name the hot holder first.

@@ -52,3 +52,21 @@ The far zone's three disks were emptied, with 45 marks of 20 MB to copy. Nine pl
 
 So the longer allowed delay did mend the collapse. Repair has over half of the link from its sixth second on, and 38% over this whole gigabyte.
 A pair of recorders needs 1.5 s for its first mark, while it opens eight connections, and 0.5 s for later ones. The second row's changes did not shorten that start, and were not kept.
+
+## The first copy between two recorders
+
+That slow first mark also misleads the gateway. It takes three times as long as later ones, which by its rule is a queue, and so a new pair can shrink the window.
+First copies are now compared only with other first copies. A copy also no longer [waits behind one for a busy target](growth.md#repair-over-separate-links).
+To have the sender report its path's window was the other option. It needs a new field, and would know nothing until the first copy had ended either.
+
+| `bench/recorder/repair.py far`, at a load of 120 to 150 | MB in each second | Of the link |
+|---|---|--:|
+| Before, 0.8 GB | 37, 81, 60, 150, 141, 105, 68, 75, 83 | 33% |
+| After, 0.6 GB | 58, 66, 150, 63, 144, 119 | 38% |
+| After, 0.7 GB | 54, 124, 116, 215, 183, 9 | 49% |
+| After, 0.75 GB | 44, 47, 113, 127, 126, 230, 74 | 41% |
+| The same, at a load of 6 to 12 | 43, 106, 123, 119, 103, 166, 99, 2 | 38% |
+
+**Half is still missed,** and the gain is little more than the runs differ by. The quiet run stays near 120 MB/s for four seconds, so neither the computer's load nor the start alone explains it. We did not trace its orders.
+Our guess is that a recorder's window stops at two marks: copies of one pair share that pair's eight connections, so a third falls under 60% of the best rate, although other pairs are idle.
+The next step is to log each order's pair and rate, and then to keep a far window for each pair. No repair of more than a gigabyte has been timed across this link.

@@ -43,3 +43,29 @@ We then destroyed one of 13 real recorders, each with 2.1 GB of marks, on a quie
 
 All marks had three copies again after 22 s, of which 20 s are the grace. The copying lasts under 3 s, so its start and end weigh heavily: in the middle it ran at 900 to 1,400 MB/s.
 Separate disks and links, and recorders of terabytes, have not been measured.
+
+## Repair over separate links
+
+One disk hides what the gateway does. So `bench/recorder/repair.py links` gives each of 13 recorders a link of its own, and destroys one. Repair then had 32% of what twelve links carry.
+
+| Cause | Change |
+|---|---|
+| One window counted what a recorder sent and what it took. A large copy filled it, so twelve recorders ran six copies | A window for each way. The 32 orders are still for both |
+| A recorder's next copy waited for a busy target, and all behind it waited too. A switch that does this is known to carry about 58% | It looks past up to 16 sessions, but never at a less urgent copy |
+
+| At a load of 50 to 150 | MB in each second | Of the links |
+|---|---|--:|
+| 30 marks of 20 MB, before | 59, 65, 82, 59, 45, 50, 53, 39, 44, 42, 35, 23, 4 | 32% of 150 MB/s |
+| The same, with both changes | 119, 115, 84, 72, 42, 46, 47, 36, 18, 12, 10 | 37% |
+| 150 marks of 5 MB, with both | 76, 83, 77, 68, 73, 70, 60, 56, 55, 46, 32, 40, 14 | 67% of 90 MB/s |
+
+The changes were not timed apart. What is left is the tail. Sources and targets follow from a session's id, so that gateways agree without a word, and the busiest target took 84 MB where the mean was 62.
+With two or three marks for each recorder that decides everything. To choose the idlest would need gateways to share their loads.
+
+A second model wiped recorders with marks of 1 to 100 MB while it killed the gateway, froze a target and drained a recorder. All 28 marks were whole again within 17 s, and re-ran exactly.
+
+A later run of the last row had 69%. On one shared disk, 0.75 GB went at 60% of what twelve plain writers got, but took only half a second. Neither has been run with gigabytes for each recorder.
+
+## Run again for 0.4.0
+
+At a load of over 100, four new recorders beside four old ones took 45% of the writes in the third minute. A person's press was saved after 110 test rooms had filled 90% of the share, of which 27 were refused.

@@ -53,11 +53,17 @@ A quarter of the first restart was cache misses: rows came in order of id, and e
 - Paging in is done on the loop's thread, at a few microseconds for each piece. A session of eight hours holds calls up for about a tenth of a second, by that estimate.
 - A gateway gets a restarted recorder's full listing at 20,000 holds a second, which is one cold read for each session.
 - The ledger's watch and the registrars still have an entry in memory for each mark.
+- In a large fleet a recorder announces each of its marks, and remembers that it has. `paging-bench` has one recorder, and leaves that out.
 
-## Intake
+## The whole listing
 
-Hashing large requests on up to three other threads took the loop's time from 2.54 to 1.98 s for each GB (`bench/recorder/intake.py`, one run each, with a load over 100). That allows about 500 MB/s, where 700 were wanted.
-Half of what is left is `pwrite` and starting writeback, most of it finding pages for the cache, and a sixth is TLS.
+The benchmark had stopped 18 s after the restart, before the scrub found its sparse files. Those now read as sound entries, and all 928,000 holds are listed. Memory then came to 997 and 1,008 MB, where we had reported 880.
 
-Writes were not moved. An append now either fails or can be read at once, and compaction, holds and the budget all rely on that. The next step is a queue for each segment, whose entries are read from memory until they are written,
-and whose failure counts as a failed sync. After that, decrypt a bulk connection's records on the same threads.
+We guessed at the listing, or at the heap's holes. A profile of page faults showed the recorder's own count of copies: with no other recorder in sight every hold is short, and it kept them all.
+A real one does the same once its partners are lost and no gateway answers. A count now stops at 40,000 such holds, and stays with them for two minutes, since a hold is repaired only after it has been short in several counts. That took memory to 617 MB.
+
+The restart is processor time, with no large part: a fifth for the sessions that stay in memory, a quarter for the rows, and a quarter for listing the folder three times. Listing by `readdir`, without a path for each file, took it from 6.3 and 6.3 s to 5.7 and 4.8, in turns at a load of 118.
+
+On two cores at a load of 100 to 140, three restarts then took 4.5, 4.1 and 4.7 s, with 611 to 615 MB. It was not timed on a quiet computer. To list the folder once, and not three times, is the next step.
+
+[Intake](intake.md) has a page of its own.
