@@ -76,7 +76,8 @@ Two changes to the product came after these runs: reads wait for a damaged gatew
 
 `record-check` then ran once more, on 81ad997f, with seed 5086, four cores and 13 faults. Its 602 re-runs were exact and it lost nothing. **But it failed, on a wrong answer:** three confirmed lists by age took one mark for 6 to 13 s newer than it was.
 That mark was saved while both gateways were frozen, and its holders lost power a second later, for 5 s. It then had a fourth holder.
-Since 3993639d such a mark goes by the latest date that a holder gave it, so the likely cause is the date of that later copy. That was not shown. No release took a wrong mark. It is a known issue, and has no test yet.
+Since 3993639d such a mark goes by the latest date that a holder gave it, so the likely cause is the date of that later copy. No release took a wrong mark. It is a known issue, and `UntimedMarks.DISABLED_AreNotRenewedByACopyThatTheirRoomSendsLate` shows that such a copy does it.
+Letting any copy that agrees with the room decide would trust a holder whose calendar is as wrong as the room's. So the fix needs a vote among the copies, and each must then say that it agrees.
 
 ## Before the last fixes
 

@@ -113,3 +113,12 @@ It costs 2 to 5% more processor time in those rows, and changes neither the burs
 Shortening the expected wait once another play has opened gained 3%. Pricing new plays by the longest waits gained nothing. Neither was kept.
 
 **The question.** With that change, `limits.toml` on 500 machines had a worse tail for heavy rooms than before, on hosts that took more. Is the change to blame? In one run of the playtest on 100 machines, without faults and with half as many presses again, each command draws the old rule or the new one.
+
+It is not, nor is its gain shown. These are heavy re-runs, from the command's start:
+
+| Seconds | Re-runs | Median | 90% | Mean | Processor time: median; most |
+|---|--:|--:|--:|--:|--:|
+| The old rule | 93 | 4.7 | 8.5 | 5.4 | 6.7; 9.2 |
+| The new rule | 74 | 4.8 | 7.4 | 5.1 | 6.9; 8.5 |
+
+Where the first world took over 3 s, the rest took 2.7 s at the median in 23 re-runs with the old rule, and 1.9 in 14 with the new. So few cannot tell that from chance. It is kept for that, and for the simulation's figures.

@@ -630,6 +630,16 @@ TEST_F(UntimedMarks, NorByTheirHoldersWrongCalendars) {
   expect_ten_minutes_old(2);
 }
 
+TEST_F(UntimedMarks, DISABLED_AreNotRenewedByACopyThatTheirRoomSendsLate) {
+  for (const char* gateway : {"east", "west"}) running.erase(gateway);
+  const protocol::Keep keep = keep_of_new_mark();
+  for (const char* holder : {"a", "b"}) ASSERT_TRUE(ask(keep, holder));
+  universe.run_for(2min);
+  ASSERT_TRUE(ask(keep, "c"));
+  save_before_an_outage({});
+  EXPECT_EQ(older_than(11min), 1);
+}
+
 TEST_F(Operations, AHoldIsTakenAgainThoughItsCopyHasADateOfItsOwn) {
   user.calendar_error = -kError;
   const protocol::Keep keep = keep_of_new_mark();

@@ -27,6 +27,7 @@ from harness import BIN, run
     ("uplink_test", "FirstBase.DISABLED_ThatIsMadeForAReaderCanBeFetchedAfterManyOthers"),
     ("ledger_test", "ForgottenPurge.DISABLED_DoesNotComeBackFromAnOldDisk"),
     ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
+    ("gateway_test", "UntimedMarks.DISABLED_AreNotRenewedByACopyThatTheirRoomSendsLate"),
     ("simulation_test", "Flood.DISABLED_IsAnswered*"),
     ("simulation_test", "Flood.DISABLED_FillsTheShares*"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
