@@ -384,3 +384,8 @@ Each column is one run with default settings. **Both failed Tick and Recovers, s
 | A room's recording: CPU; memory; bytes against naive | 2%; 80 MB; 5% | 1.6%; 72 MB; 3.7% | 1.7%; 78 MB; 3.4% |
 | Added to a step: p99.9, µs; the worst, ms; steps over 2 ms, in a million | 500 | **522**; 6.8; 10 | **778**; 28; 27 |
 | Late steps after the first 10 s, with no control | 0.2% | **0.6%** | **1.7%** |
+
+## Godot, before the second pass over a large build's loop
+
+One run of `bench/servers/run godot --seconds 180` on eight cores, at a load of 40 to 70. A script's, a data file's and a C++ fix's verdicts took 11, 6 and 22 s, and their proofs 217, 126 and 63 s. A re-run took 2.4 s.
+Brawl's dearest step had 1,385 to 1,403 µs added against its twin in three runs, for 5.2 to 5.4% of a core.

@@ -79,3 +79,9 @@ The program, the library and `inspect`'s output were the same before and after, 
 
 What is left, in order: GNU ld, 10 s, mostly for debug information. The types of the patch and then of its graft, 3.5 s each, of which a third is libdw sorting line tables to give a file's name.
 Decoding the code three times, 2 s each. Freeing memory as the command ends, 2 s. SHA-256 by coreutils, which does not use the processor's instructions, 3 s. The aim of 15 s needs a link that leaves the unchanged objects alone.
+
+**Minetest's verdict** took 196 s and 3.8 GB on one core, where its bytes differed 496 steps before a value did. An unreached block leaves a doubt, so the worlds are walked whole again and again.
+62% of that profile is comparing strings and noting their pages, which suggests a few very long ones, or lengths that are no lengths. They were not identified. A string whose pages are equal in both worlds need not be read.
+
+After that pass, at 1ec84070, one line took 53 to 61 s in five runs, and `inspect` 1.3 to 1.9 s. Neither was quicker at a load of 6 than at 150, since each phase uses one core.
+`inspect` spends about half of its time copying and checking the cached build and starting a player, whose map of the marked code is read whole. A script's verdict pays that for each player, which is why it misses its bound in a short session.
