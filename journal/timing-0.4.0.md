@@ -109,9 +109,31 @@ That priority makes acknowledgements quicker on a fleet, which this benchmark do
 `reference.toml` was cut to 120 s, with its full disks. The commits took turns on a 32-core AMD EPYC virtual machine that did nothing else, each with its own driver. Runs are in order here.
 Each has 221 ordinary presses, and 19 in the first 10 s, whose p99 is their worst.
 
+### Beside 0.3.0
+
+c3c16d8c is the release but for a few last mends. Every gate held, without part 3 of Tick, except in its third run. That failed Tick, with a step priced at 12 ms.
+The cores waited 457 s for their host in that run, and under 5 s in every other. It was not run again.
+
+| | bddffc7f | c3c16d8c |
+|---|--:|--:|
+| F8-to-rerun of ordinary presses: median, s | 0.40; 0.41; 0.40 | 0.40; 0.40; 0.56 |
+| Its p99 | 0.82; 0.89; 0.97 | 0.53; 0.59; 1.66 |
+| In the first 10 s | 5.95; 1.81; 1.57 | 1.62; 1.47; 2.98 |
+| Acknowledgement of ordinary presses, p99, ms | 22; 25; 65 | 18; 93; 101 |
+| A patch's verdict, p99, s | 1.10; 1.12; 1.16 | 1.14; 1.15; 2.72 |
+| An unmarked moment restored, the worst, s | 2.3; 2.1; 2.1 | 2.3; 2.2; 3.2 |
+| Added to a step, p99.9, µs | 239; 269; 330 | 232; 245; 2,780 |
+| Steps with over 2 ms added, of 457,000 | 2; 0; 0 | 0; 0; 822 |
+| Late steps | 9; 0; 0 | 0; 0; 1,819 |
+| Recording CPU of a room, % | 1.09; 1.23; 1.22 | 1.11; 1.20; 1.58 |
+| Recording memory, MB | 50; 51; 51 | 52; 51; 51 |
+| Bytes written, against naive, % | 4.9; 5.0; 5.0 | 5.0; 4.9; 5.0 |
+
+On a calm host, the slowest ordinary presses take a third less time than in 0.3.0, and still miss 0.5 s. The typical press, and what recording costs, are the same.
+
 ### Beside the baseline
 
-91dbf149 is from a few minutes before the release's last change of code. Every gate held in its runs, without part 3 of Tick. The baseline's first run failed the Tick gate of its day.
+91dbf149 is from shortly before that. Every gate held in its runs, without part 3 of Tick. The baseline's first run failed the Tick gate of its day.
 
 | | 389ed7a | 91dbf149 |
 |---|--:|--:|
