@@ -132,6 +132,8 @@ A later attempt with a new field needs its past in any case, so there it does be
 Set 1 of `bench/verdicts`, with 40 unrelated pairs, gave 0.3.0's verdict, method and first difference in all 279 cases, with and without `--press-every 100`.
 The generated games now have a checkpoint every 30 steps. Of 132 patches to them, 126 were judged rightly, and six to Lua were `inconclusive`, as many as with 0.3.0. None of 30 generated proofs was wrong.
 
+At 9e706b29 and just before, set 1 again had no wrong verdict and 198 answers of 200, and all 42 cases of earlier wrong verdicts passed. Of 162 generated patches from seed 100, 147 were judged rightly and 15 were `inconclusive`. All 12 generated proofs were right. 0.3.0 has the same counts for those.
+
 Each condition was switched off in turn, and `tests/e2e/patch/test_induction.py` or the test of a server's decoder then failed.
 Three of the first tests passed without their guards, and were rewritten.
 That was repeated once pairs and the count of scopes were in, with 17 switches. The test of a pair's order of inputs passed without its guard, and was rewritten. Allowed imports had had no test.
@@ -157,5 +159,5 @@ It was repeated a third time, with 30 switches that included those of a patch's 
 ## Not done
 
 - A step's print has the order in which a server puts and takes its inputs, but that has no test. One try to pass a later attempt that takes an input sooner got the right verdict without it, since the world has a flag for untaken inputs.
-- A first attempt is compared in every step even if it will differ in the window, or is for a proof. Where comparing is dear, as in a world of many small objects, that slows it. No such game was timed.
+- A first attempt is compared in every step even if it will differ in the window, or is for a proof. Where comparing is dear, that slows it: Brawl took 237 s on two cores, with 445 s of processor time, against a must of 106. Playing alone unless the window passes would spare a fix that.
 - With a real new field, Brawl "Differs" in step 37, as in 0.3.0: its heap moves, and Chipmunk hashes addresses. The benchmark gives it a new global.

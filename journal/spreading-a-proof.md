@@ -31,6 +31,7 @@ In one run with eight workers on a busy machine, each had one share at a time, a
 
 A profile of one proof on five cores gave 87% of the processor time to the players, and nearly all of that to the game's own code. The 15 other seeds were 55% of the plays' time.
 So little can be taken out. On 29 busy cores of one machine the work alone takes 32 s, after the window's 2.7, which is more than the must of 100 workers.
+A last run, on a machine with nothing else to do, took 37 s and 640 s of processor time, against a must of 28. The code of proofs had not changed, so the machine's state decides much.
 
 ## Not done
 
