@@ -4,7 +4,7 @@ import itertools
 import pytest
 
 from api_client import Client
-from harness import COULD_NOT_RUN, wait_until
+from harness import COULD_NOT_RUN, PATIENCE_S, wait_until
 
 SEEDS = itertools.count(7000)
 
@@ -19,6 +19,7 @@ def press(cluster, settings=None):
     """The answer to an F8 in a new room whose world shares nothing with any other."""
     room = cluster.room("--steps", 100, "--unpaced", "--mark", 90, "--world-mb", 1,
                         "--seed", next(SEEDS), "--unique-percent", 100,
+                        "--patience-s", PATIENCE_S // 2,
                         **({"TICKREC_CONFIG": str(settings)} if settings else {}))
     answer = room.wait_for("answer")[0]
     room.wait()

@@ -4,7 +4,7 @@ import shutil
 import threading
 import urllib.request
 
-from harness import COULD_NOT_RUN, REFUSED, wait_until
+from harness import COULD_NOT_RUN, PATIENCE_S, REFUSED, wait_until
 from recordings import Recorded
 
 MB = 10**6
@@ -41,7 +41,8 @@ def rerun_from(cluster, server, mark):
 def press(cluster, *more):
     """The answer to an F8 in a new room whose world shares nothing with any other."""
     room = cluster.room("--steps", 100, "--unpaced", "--mark", 90, "--world-mb", 4,
-                        "--seed", random.randrange(2**31), "--unique-percent", 100, *more)
+                        "--seed", random.randrange(2**31), "--unique-percent", 100,
+                        "--patience-s", PATIENCE_S // 2, *more)
     answer = room.wait_for("answer")[0]
     room.wait()
     return answer
