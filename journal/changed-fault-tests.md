@@ -245,3 +245,10 @@ The presses of `test_recorder.py`, `test_monitoring.py` and `test_quotas.py` now
 
 That answer did break the promise of 10 s. We first blamed the machine's load. Another model read the change, and pointed out that the one holder had answered at once, and that `make_hold` waits for as long as recorders say that they are settling, and then polls for room anew.
 So the waits probably add up without any load. The fix is one bound on all of them, with a test in simulated time. Neither is built, and it is a known issue.
+
+## Cores of their own
+
+In the next whole run, `test_a_rebased_mark_is_no_room` failed. `rebase` could not edit its new mark, since the gateway had not heard from the keepers, within its wait of a few seconds, whether that mark was purged. Why they were late was not found.
+It is a known issue, with no expected failure, and the test is unchanged.
+
+The tests of clusters were meant to have twelve cores of their own, but shared them with twelve simulations. The unit tests now follow them. That mends neither late answer, and makes the tests less likely to meet one. It also makes the whole run longer.
